@@ -14,6 +14,7 @@ mod keys;
 mod losses;
 mod members;
 mod memory;
+pub mod message;
 mod parse;
 mod read;
 mod record;

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::{HeaderName, HeaderValue, StatusCode};
+use http::{HeaderValue, StatusCode};
 use parking_lot::Mutex;
-use recallstore_api::{ErrorResponse, StatusResponse, headers};
+use recallstore_api::headers::Header;
+use recallstore_api::{ErrorResponse, StatusResponse};
 use recallstore_model::{ErrorCode, ShardId, StoreError, Timestamp};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
@@ -19,7 +20,7 @@ use crate::budget::AttemptBudgets;
 use crate::call::dispatch_request;
 use crate::clock::TimeEstimate;
 use crate::connection::Connection;
-use crate::endpoint::{Endpoint, EndpointFactory, FailedAttempt, parse_integer_header};
+use crate::endpoint::{Endpoint, EndpointFactory, FailedAttempt};
 use crate::replica_set::ReplicaSet;
 use crate::request::Request;
 use crate::shard_router::ShardRouter;
@@ -209,7 +210,7 @@ impl Cluster {
         estimate.is_none_or(|estimate| !estimate.covers_call(started_at, requires_new_sample))
     }
 
-    /// Performs one HTTP exchange and returns the body of a successful response.
+    /// Performs one exchange and returns the body of a successful response.
     pub async fn send_attempt<B: FromBody>(
         &self,
         endpoint: &Arc<Endpoint>,
@@ -218,20 +219,18 @@ impl Cluster {
         attempt: Option<Attempt>,
         routing: RoutingHeaders,
     ) -> Result<B, FailedAttempt> {
-        let mut http_request = request.to_http_request(&self.authorization, attempt);
+        let mut message = request.to_message(&self.authorization, attempt);
         let is_direct = routing.direct_shard_id.is_some();
-        for (name, is_set) in [
-            (const { HeaderName::from_static(headers::DISPLACED) }, routing.is_displaced),
-            (const { HeaderName::from_static(headers::DIRECT) }, is_direct),
-        ] {
+        for (header, is_set) in
+            [(Header::Displaced, routing.is_displaced), (Header::Direct, is_direct)]
+        {
             if is_set {
-                http_request.headers_mut().insert(name, HeaderValue::from_static("true"));
+                message.head.headers.insert(header, "true");
             }
         }
         let sent_at = Instant::now();
-        let response = endpoint.send_request(connection, request.class, http_request).await?;
-        let (head, frames) = response.into_parts();
-        if let Some(time) = parse_integer_header(&head.headers, headers::TIME) {
+        let (head, frames) = endpoint.send_request(connection, request.class, message).await?;
+        if let Some(time) = head.headers.get_integer(Header::Time) {
             let (mut estimate, is_write) = (self.time_estimate.lock(), request.attempts.is_some());
             *estimate =
                 Some(TimeEstimate::from_sample(*estimate, Timestamp(time), sent_at, is_write));
@@ -245,7 +244,7 @@ impl Cluster {
         // A retry of a rate-limited request for the time would use up the write's allowance.
         let is_time_sample = request.requires_time
             && head.status == StatusCode::TOO_MANY_REQUESTS
-            && head.headers.contains_key(headers::TIME);
+            && head.headers.contains(Header::Time);
         if head.status.is_success() || is_time_sample {
             return Ok(B::from_body(OpenBody { endpoint: Arc::clone(endpoint), frames }).await?);
         }

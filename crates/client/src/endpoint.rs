@@ -4,10 +4,10 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use http::{HeaderMap, Response};
 use parking_lot::{Mutex, MutexGuard};
-use recallstore_api::{ErrorDetail, ErrorResponse, headers};
+use recallstore_api::headers::{Header, Headers};
+use recallstore_api::message::{Request, ResponseHead};
+use recallstore_api::{ErrorDetail, ErrorResponse};
 use recallstore_model::ErrorCode;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout};
@@ -23,7 +23,7 @@ use crate::{ClientOptions, Error, Failure};
 /// its share gets no newer one.
 const WARMUP_SAMPLE_LIFETIME: Duration = Duration::from_secs(2);
 
-type ResponseResult = Result<Response<ResponseBody>, Failure>;
+type ResponseResult = Result<(ResponseHead, ResponseBody), Failure>;
 type ResponseFuture = Pin<Box<dyn Future<Output = ResponseResult> + Send>>;
 
 pub(crate) struct Endpoint {
@@ -69,8 +69,8 @@ pub(crate) struct FailedAttempt {
 }
 
 impl FailedAttempt {
-    pub fn from_response(response_headers: &HeaderMap, error: ErrorDetail) -> Self {
-        let is_forwarded = response_headers.contains_key(headers::FORWARDED);
+    pub fn from_response(response_headers: &Headers, error: ErrorDetail) -> Self {
+        let is_forwarded = response_headers.contains(Header::Forwarded);
         Self { failure: Failure::Response(error), is_forwarded }
     }
 }
@@ -115,13 +115,13 @@ impl Endpoint {
         self: &Arc<Self>,
         connection: Connection,
         class: RequestClass,
-        request: http::Request<Bytes>,
+        request: Request,
     ) -> ResponseResult {
         let mut guard = ResponseGuard { endpoint: self, class, future: None };
         let future = Box::pin(self.pool.clone().send_request(connection, request));
         let result = guard.future.insert(future).await;
         guard.future = None;
-        result.inspect(|response| self.record_warmup(response.headers()))
+        result.inspect(|(head, _)| self.record_warmup(&head.headers))
     }
 
     /// Records what `failed` says about the replica. A forwarded refusal shows that it works.
@@ -135,14 +135,14 @@ impl Endpoint {
         }
     }
 
-    fn record_warmup(&self, response_headers: &HeaderMap) {
-        let percent = parse_integer_header(response_headers, headers::WARMUP);
+    fn record_warmup(&self, response_headers: &Headers) {
+        let percent = response_headers.get_integer(Header::Warmup);
         *self.warmup_sample.lock() = percent.map(|percent| (percent, Instant::now()));
     }
 
     async fn receive_late_response(self: Arc<Self>, class: RequestClass, future: ResponseFuture) {
         let receive_response = async {
-            let (head, body) = future.await?.into_parts();
+            let (head, body) = future.await?;
             self.record_warmup(&head.headers);
             let body = self.pool.read_body(body).await?;
             if head.status.is_success() {
@@ -173,10 +173,6 @@ fn is_replica_failure(code: ErrorCode) -> bool {
         ErrorCode::Overloaded => false,
         _ => code.is_retryable(),
     }
-}
-
-pub(crate) fn parse_integer_header(headers: &HeaderMap, name: &str) -> Option<u64> {
-    headers.get(name)?.to_str().ok()?.parse().ok()
 }
 
 /// Hands the response of an abandoned attempt to a background task.

@@ -1,9 +1,11 @@
 //! A request in the form that all of its attempts share.
 
 use bytes::Bytes;
-use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri, header};
+use http::{HeaderValue, Method};
 use parking_lot::Mutex;
-use recallstore_api::{AssistantSelection, headers};
+use recallstore_api::AssistantSelection;
+use recallstore_api::headers::{Header, Headers};
+use recallstore_api::message::{self, RequestHead};
 use recallstore_model::limits::{MAX_BODY_BYTES, check_range};
 use recallstore_model::{EntityTag, Timestamp};
 use serde::Serialize;
@@ -11,13 +13,17 @@ use serde::Serialize;
 use crate::attempts::{Attempt, WriteAttempts};
 use crate::health::RequestClass;
 use crate::shard_router::RoutingKey;
-use crate::token::{RequestToken, append_token_field, append_token_headers};
+use crate::token::{RequestToken, append_token_field};
 use crate::unresolved::WriteSet;
 use crate::{Error, Failure};
 
 const LONG_REQUEST_BODY_BYTES: usize = 64 << 10;
 /// A longer token goes into the body if the route allows that. All headers may have 32 KiB.
 const MAX_TOKEN_HEADER_BYTES: usize = 16 << 10;
+/// The `http` crate accepts no longer URI.
+const MAX_TARGET_BYTES: usize = u16::MAX as usize - 1;
+/// Enough for an API key, a usual token and an idempotency key.
+const HEADER_CAPACITY_BYTES: usize = 512;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Durability {
@@ -45,7 +51,7 @@ pub struct WriteOptions<'a> {
 
 pub(crate) struct Request {
     method: Method,
-    uri: Uri,
+    target: String,
     pub body: Bytes,
     pub class: RequestClass,
     pub routing_key: RoutingKey,
@@ -68,14 +74,12 @@ pub(crate) struct Request {
 }
 
 impl Request {
-    pub fn new(method: Method, path: String) -> Result<Self, Error> {
-        let byte_count = path.len();
-        let uri = Uri::try_from(path).map_err(|error| {
-            Error::InvalidArgument(format!("request path of {byte_count} bytes: {error}"))
-        })?;
+    pub fn new(method: Method, target: String) -> Result<Self, Error> {
+        check_range("request path length in bytes", target.len(), 1, MAX_TARGET_BYTES)
+            .map_err(Error::from_limit)?;
         Ok(Self {
             method,
-            uri,
+            target,
             body: Bytes::new(),
             class: RequestClass::Read,
             routing_key: RoutingKey::None,
@@ -156,7 +160,7 @@ impl Request {
     pub fn to_repeat(&self) -> Self {
         Self {
             method: self.method.clone(),
-            uri: self.uri.clone(),
+            target: self.target.clone(),
             body: Bytes::copy_from_slice(&self.body),
             routing_key: self.routing_key.clone(),
             token: self.token.to_repeat(),
@@ -226,41 +230,31 @@ impl Request {
         }
     }
 
-    pub fn to_http_request(
+    pub fn to_message(
         &self,
         authorization: &HeaderValue,
         attempt: Option<Attempt>,
-    ) -> http::Request<Bytes> {
-        const JSON: HeaderValue = HeaderValue::from_static("application/json");
-        const TRUE: HeaderValue = HeaderValue::from_static("true");
-        let is_first = attempt.as_ref().is_some_and(|attempt| attempt.is_first);
-        let key_time = attempt.as_ref().and_then(|attempt| attempt.key_time);
-        let optional_headers = [
-            (header::AUTHORIZATION, Some(authorization.clone())),
-            (header::CONTENT_TYPE, (!self.body.is_empty()).then_some(JSON)),
-            (header::IF_MATCH, self.if_match.clone()),
-            (HeaderName::from_static(headers::IDEMPOTENCY_KEY), attempt.map(|attempt| attempt.key)),
-            (HeaderName::from_static(headers::KEY_TIME), key_time.map(|time| time.0.into())),
-            (HeaderName::from_static(headers::DURABILITY), self.durability.clone()),
-            (HeaderName::from_static(headers::FIRST_ATTEMPT), is_first.then_some(TRUE)),
-        ];
-        let mut header_map = HeaderMap::with_capacity(optional_headers.len() + 3);
-        header_map
-            .extend(optional_headers.into_iter().filter_map(|(name, value)| Some((name, value?))));
-
+    ) -> message::Request {
+        let mut headers = Headers::with_capacity(HEADER_CAPACITY_BYTES);
+        headers.insert(Header::Authorization, authorization);
+        self.if_match.as_ref().inspect(|value| headers.insert(Header::IfMatch, value));
+        self.durability.as_ref().inspect(|value| headers.insert(Header::Durability, value));
+        if let Some(attempt) = attempt {
+            headers.insert(Header::IdempotencyKey, &attempt.key);
+            attempt.key_time.inspect(|time| headers.insert_integer(Header::KeyTime, time.0));
+            if attempt.is_first {
+                headers.insert(Header::FirstAttempt, "true");
+            }
+        }
         let mut body = self.body.clone();
         match self.token.get_selected() {
             Some(token) if self.accepts_token_field && token.len() > MAX_TOKEN_HEADER_BYTES => {
                 body = append_token_field(&body, &token);
             }
-            Some(token) => append_token_headers(&mut header_map, token),
+            Some(token) => headers.insert(Header::Token, token),
             None => {}
         }
-
-        let mut request = http::Request::new(body);
-        *request.method_mut() = self.method.clone();
-        *request.uri_mut() = self.uri.clone();
-        *request.headers_mut() = header_map;
-        request
+        let (method, target) = (self.method.clone(), self.target.clone());
+        message::Request { head: RequestHead { method, target, headers }, body }
     }
 }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use http::{HeaderMap, HeaderName, HeaderValue};
+use http::{HeaderMap, HeaderValue};
 use parking_lot::Mutex;
-use recallstore_api::headers;
+use recallstore_api::headers::Header;
 use recallstore_model::{ShardId, Timestamp, TokenPart, TokenSet, UnresolvedPut};
 
 use crate::Error;
@@ -137,18 +137,18 @@ impl RequestToken {
     }
 }
 
-/// Adds `token` to `header_map`, as several lines if it is long.
-pub(crate) fn append_token_headers(header_map: &mut HeaderMap, token: HeaderValue) {
-    const NAME: HeaderName = HeaderName::from_static(headers::TOKEN);
-    if token.len() <= MAX_LINE_BYTES {
-        header_map.append(NAME, token);
+/// Replaces a long token in `header_map` by several lines.
+pub(crate) fn split_token_header(header_map: &mut HeaderMap) {
+    let name = Header::Token.to_http_name();
+    if header_map.get(&name).is_none_or(|token| token.len() <= MAX_LINE_BYTES) {
         return;
     }
-    let mut rest = as_text(Some(&token));
+    let token = header_map.remove(&name);
+    let mut rest = as_text(token.as_ref());
     while !rest.is_empty() {
         let comma_offset = rest.get(MAX_LINE_BYTES..).and_then(|tail| tail.find(','));
         let (line, tail) = rest.split_at(comma_offset.map_or(rest.len(), |i| MAX_LINE_BYTES + i));
-        header_map.append(NAME, line.try_into().expect("a part of a header value is one too"));
+        header_map.append(&name, line.try_into().expect("a part of a header value is one too"));
         rest = tail.trim_start_matches(',');
     }
 }

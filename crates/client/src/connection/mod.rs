@@ -10,16 +10,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::uri::{Authority, Scheme};
-use http::{HeaderValue, Request, Response, Uri, header};
+use http::{HeaderValue, Uri, header};
 use hyper::body::Incoming;
 use parking_lot::Mutex;
 use recallstore_api::ReplicaUrl;
+use recallstore_api::message::{Request, ResponseHead};
 use tokio::time::{Instant, timeout};
 
 pub(crate) use self::connector::Authorities;
 use self::connector::{Connector, Protocol};
 use self::http1::{Http1Connection, Http1Pool};
 use self::http2::{ConnectResult, Http2Pool, Http2Stream, StreamSlot};
+use crate::token::split_token_header;
 use crate::{Error, Failure};
 
 /// Shorter than the idle timeouts of common load balancers and NAT gateways.
@@ -106,14 +108,15 @@ impl ConnectionPool {
     pub async fn send_request(
         self: Arc<Self>,
         connection: Connection,
-        mut request: Request<Bytes>,
-    ) -> Result<Response<ResponseBody>, Failure> {
+        request: Request,
+    ) -> Result<(ResponseHead, ResponseBody), Failure> {
         let build_failure = |error| self.build_failure(error);
-        match connection {
+        let mut request = convert_request(request).map_err(build_failure)?;
+        let response = match connection {
             Connection::Http1(mut connection) => {
                 request.headers_mut().insert(header::HOST, self.host_header.clone());
                 let response = connection.send_request(request).await.map_err(build_failure)?;
-                Ok(response.map(|frames| ResponseBody::Http1 { frames, connection }))
+                response.map(|frames| ResponseBody::Http1 { frames, connection })
             }
             Connection::Http2(mut stream) => {
                 let mut parts = std::mem::take(request.uri_mut()).into_parts();
@@ -121,9 +124,11 @@ impl ConnectionPool {
                 parts.authority = Some(self.authority.clone());
                 *request.uri_mut() = Uri::from_parts(parts).expect("the URI has all its parts");
                 let response = stream.send_request(request).await.map_err(build_failure)?;
-                Ok(response.map(|frames| ResponseBody::Http2 { frames, _slot: stream.slot }))
+                response.map(|frames| ResponseBody::Http2 { frames, _slot: stream.slot })
             }
-        }
+        };
+        let (head, body) = response.into_parts();
+        Ok((ResponseHead::from_http(&head), body))
     }
 
     /// Reads all of `body`, and makes its connection or stream available again.
@@ -195,4 +200,19 @@ impl ConnectionPool {
         tokio::spawn(driver);
         Ok(Some(sender))
     }
+}
+
+fn convert_request(
+    Request { head, body }: Request,
+) -> Result<http::Request<Bytes>, TransportError> {
+    // There is room for `Content-Type`, and for `Host` or `Content-Length`.
+    let mut headers = head.headers.into_http(2);
+    split_token_header(&mut headers);
+    if !body.is_empty() {
+        headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    }
+    let request = http::Request::builder().method(head.method).uri(head.target).body(body);
+    let mut request = request.map_err(|error| TransportError::new(false, error))?;
+    *request.headers_mut() = headers;
+    Ok(request)
 }

@@ -34,9 +34,10 @@ pub(crate) struct Pools {
     /// Bytes in the replica's queue of small writes, and in that of large ones.
     pub small_writes: FairSemaphore,
     pub large_writes: FairSemaphore,
-    pub http2_streams: FairSemaphore,
-    /// Streams beyond `http2_streams` whose 429 waits for flow control.
-    pub http2_refusals: FairSemaphore,
+    /// The concurrent requests on connections that carry several.
+    pub streams: FairSemaphore,
+    /// Streams beyond `streams` whose 429 waits for flow control.
+    pub stream_refusals: FairSemaphore,
     /// Connections whose HTTP/2 window exceeds the memory of their slot.
     pub large_windows: Semaphore,
     /// Leaves most connections and streams to the requests that can be answered.
@@ -89,15 +90,15 @@ impl Pools {
             large_windows: Semaphore::new(
                 resources.compute_connection_limit() / CONNECTION_SLOTS_PER_LARGE_WINDOW,
             ),
-            http2_refusals: FairSemaphore::new(FairLimits {
-                resource_name: "a refused HTTP/2 stream",
+            stream_refusals: FairSemaphore::new(FairLimits {
+                resource_name: "a refused stream",
                 capacity: MAX_PENDING_REFUSAL_COUNT,
                 shares: Shares::HALF,
                 queue_length: 0,
                 timeout: None,
             }),
-            http2_streams: FairSemaphore::new(FairLimits {
-                resource_name: "an HTTP/2 stream",
+            streams: FairSemaphore::new(FairLimits {
+                resource_name: "a stream",
                 capacity: STREAMS_PER_CONNECTION_SLOT * resources.compute_connection_limit(),
                 shares: Shares::HALF,
                 queue_length: 0,

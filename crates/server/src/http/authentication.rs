@@ -8,8 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use base64_simd::URL_SAFE_NO_PAD;
-use http::HeaderMap;
-use http::header::AUTHORIZATION;
+use recallstore_api::headers::{Header, Headers};
 use recallstore_model::{ErrorCode, KeyId, StoreError, hash_parts};
 use recallstore_replica::{ApiKey, Host};
 
@@ -40,7 +39,7 @@ impl Api {
         Ok(())
     }
 
-    pub(super) fn identify_caller(&self, headers: &HeaderMap) -> ApiResult<Caller> {
+    pub(super) fn identify_caller(&self, headers: &Headers) -> ApiResult<Caller> {
         let text = parse_bearer_key(headers)?;
         // `blake3::Hash` compares in constant time.
         let hash = blake3::hash(text);
@@ -73,11 +72,9 @@ impl Api {
     }
 }
 
-pub(super) fn parse_bearer_key(headers: &HeaderMap) -> ApiResult<&[u8]> {
+pub(super) fn parse_bearer_key(headers: &Headers) -> ApiResult<&[u8]> {
     const SCHEME: &[u8] = b"Bearer ";
-    match headers
-        .get(AUTHORIZATION)
-        .and_then(|value| value.as_bytes().split_at_checked(SCHEME.len()))
+    match headers.get(Header::Authorization).and_then(|value| value.split_at_checked(SCHEME.len()))
     {
         Some((scheme, key)) if scheme.eq_ignore_ascii_case(SCHEME) => Ok(key.trim_ascii_start()),
         _ => Err(refuse_key("the header `Authorization: Bearer KEY` is missing")),

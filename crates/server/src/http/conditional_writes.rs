@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use base64_simd::URL_SAFE_NO_PAD;
 use bytes::Bytes;
-use http::request::Parts;
-use http::{HeaderName, HeaderValue};
+use recallstore_api::headers::Header;
+use recallstore_api::message::RequestHead;
 use recallstore_model::{
     ErrorCode, Incarnation, Member, ReplicaName, Sequence, StoreError, Token, hash_parts,
 };
@@ -26,8 +26,6 @@ use super::{Api, ApiResult, Response};
 use crate::sharding::router::{Attempt, RemoteContent, RemoteResponse};
 use crate::sharding::transport::OpenConnection;
 
-/// It lacks the prefix `recall-`, so no forwarder copies it from a client's request.
-const WATERMARK_HEADER: HeaderName = HeaderName::from_static("peer-watermark");
 const CONTACT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) fn has_entity_tag(action: &WriteAction) -> bool {
@@ -38,8 +36,8 @@ pub(super) fn has_entity_tag(action: &WriteAction) -> bool {
 }
 
 /// Whether another member has passed the request to this one as the arbiter.
-pub(super) fn is_arbitration(head: &Parts, executor: &RequestExecutor) -> bool {
-    executor.peer_name.is_some() && head.headers.contains_key(WATERMARK_HEADER)
+pub(super) fn is_arbitration(head: &RequestHead, executor: &RequestExecutor) -> bool {
+    executor.peer_name.is_some() && head.headers.contains(Header::PeerWatermark)
 }
 
 /// The entries that the sender of an arbitration held when the ETag matched there.
@@ -48,8 +46,9 @@ pub(super) struct SenderWatermark(Vec<(Incarnation, Sequence)>);
 
 impl SenderWatermark {
     /// It is empty unless the request `is_arbitration`.
-    pub fn parse(head: &Parts, executor: &RequestExecutor) -> Self {
-        let value = head.headers.get(WATERMARK_HEADER).filter(|_| executor.peer_name.is_some());
+    pub fn parse(head: &RequestHead, executor: &RequestExecutor) -> Self {
+        let value =
+            head.headers.get(Header::PeerWatermark).filter(|_| executor.peer_name.is_some());
         let bytes = value.and_then(|value| URL_SAFE_NO_PAD.decode_to_vec(value).ok());
         Self(bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default())
     }
@@ -104,7 +103,7 @@ impl Api {
     /// partition would get `behind_token` until the whole backlog before it has arrived.
     pub(super) fn check_sender_covered(
         &self,
-        head: &Parts,
+        head: &RequestHead,
         executor: &RequestExecutor,
     ) -> ApiResult<()> {
         let Some(sender) = executor.peer_name.filter(|_| is_arbitration(head, executor)) else {
@@ -123,12 +122,12 @@ impl Api {
     pub(super) async fn forward_to_arbiter(
         &'static self,
         arbiters: &[Member],
-        (head, body): (&Parts, Bytes),
+        (head, body): (&RequestHead, Bytes),
         executor: &mut RequestExecutor,
         observation: &mut Observation<'_>,
     ) -> ApiResult<Option<Response>> {
         let mut request = build_forwarded_request(head, observation, body);
-        request.headers_mut().insert(WATERMARK_HEADER, self.encode_watermark());
+        request.head.headers.insert(Header::PeerWatermark, self.encode_watermark());
         for member in arbiters {
             let Some(connection) = self.connect_to_peer(member).await else { continue };
             let Attempt::Answered(response) =
@@ -151,16 +150,13 @@ impl Api {
         self.replica.get_read_context().cluster.unreached_replicas.contains(&member.name)
     }
 
-    fn encode_watermark(&self) -> HeaderValue {
+    fn encode_watermark(&self) -> String {
         let context = self.replica.get_read_context();
         let entries =
             context.iter_active_watermark().map(|(origin, last)| (origin.incarnation, last));
         let bytes =
             postcard::to_stdvec(&Vec::from_iter(entries)).expect("integers always serialize");
-        let mut value = HeaderValue::try_from(URL_SAFE_NO_PAD.encode_to_string(bytes))
-            .expect("base64 is ASCII");
-        value.set_sensitive(true);
-        value
+        URL_SAFE_NO_PAD.encode_to_string(bytes)
     }
 
     /// Returns `None` if `member` refuses the connection, or once replication has lost contact.

@@ -1,13 +1,9 @@
 //! Passes a request for another shard's assistant to that shard, and its response back.
 
 use bytes::Bytes;
-use futures_util::{TryStreamExt, stream};
-use http::header::{AUTHORIZATION, IF_MATCH, IF_NONE_MATCH};
-use http::request::Parts;
-use http::{HeaderMap, HeaderName, HeaderValue, Request};
-use http_body_util::{BodyExt, Either, Full, StreamBody};
-use hyper::body::Frame;
-use recallstore_api::headers as names;
+use futures_util::{StreamExt, stream};
+use recallstore_api::headers::Header;
+use recallstore_api::message::{Request, RequestHead};
 use recallstore_api::routing::hash_assistant;
 use recallstore_model::{ErrorCode, Role, ShardId, ShardRecord, StoreError};
 use recallstore_replica::RequestError;
@@ -20,7 +16,7 @@ use super::handlers::shards::render_wrong_shard;
 use super::observation::Observation;
 use super::response::{Content, Response};
 use super::route::{Parameters, ReadRoute, Route};
-use super::{Api, ApiResult, headers, request_id};
+use super::{Api, ApiResult, headers};
 use crate::runtime::queue_delay::check_queue_delay;
 use crate::sharding::router::{RemoteContent, RemoteResponse};
 use crate::sharding::transport::{RemoteBody, STREAM_WINDOW_BYTES};
@@ -59,7 +55,7 @@ impl Api {
 /// A request that other replicas may have to answer.
 pub(super) struct RoutedRequest<'a, 'm> {
     pub api: &'static Api,
-    pub head: &'a Parts,
+    pub head: &'a RequestHead,
     pub caller: &'a Caller,
     pub body: &'a mut RequestBody,
     pub observation: &'a mut Observation<'m>,
@@ -121,38 +117,27 @@ impl RoutedRequest<'_, '_> {
         Ok(None)
     }
 
-    pub fn build_request(&self, body: Bytes) -> Request<Bytes> {
+    pub fn build_request(&self, body: Bytes) -> Request {
         build_forwarded_request(self.head, self.observation, body)
     }
 }
 
 /// Returns a copy of the request with `head` that its receiver does not forward to another shard.
 pub(super) fn build_forwarded_request(
-    head: &Parts,
+    head: &RequestHead,
     observation: &Observation<'_>,
     body: Bytes,
-) -> Request<Bytes> {
-    let is_forwarded = |name: &HeaderName| {
-        name.as_str().starts_with("recall-")
-            || [AUTHORIZATION, IF_MATCH, IF_NONE_MATCH].contains(name)
-            || name == names::IDEMPOTENCY_KEY
+) -> Request {
+    // A client must not be able to make its request look like an arbitration.
+    let is_forwarded = |header| {
+        !matches!(header, Header::PeerWatermark | Header::RequestId | Header::ContentLength)
     };
-    let mut headers = HeaderMap::with_capacity(head.headers.len() + 3);
-    let copied = head.headers.iter().filter(|(name, _)| is_forwarded(name));
-    for (name, value) in copied.chain(observation.request_id().map(|id| (&REQUEST_ID, id))) {
-        let mut value = value.clone();
-        // This keeps a value out of the HPACK table, which the requests of all tenants share.
-        value.set_sensitive(true);
-        headers.append(name, value);
-    }
-    headers.insert(headers::DIRECT, HeaderValue::from_static("true"));
-    let mut request = Request::new(body);
-    (*request.method_mut(), *request.uri_mut()) = (head.method.clone(), head.uri.clone());
-    *request.headers_mut() = headers;
-    request
+    let mut headers = head.headers.select_headers(is_forwarded);
+    observation.request_id().inspect(|id| headers.insert(Header::RequestId, id));
+    headers.insert(Header::Direct, "true");
+    let (method, target) = (head.method.clone(), head.target.clone());
+    Request { head: RequestHead { method, target, headers }, body }
 }
-
-static REQUEST_ID: HeaderName = request_id::HEADER_NAME;
 
 /// Returns another replica's `response` as this replica's own.
 pub(super) async fn convert_response(
@@ -162,17 +147,12 @@ pub(super) async fn convert_response(
     // A read that found no memory has succeeded.
     let error_code = response.parse_error_code().filter(|code| *code != ErrorCode::NotFound);
     let content = match response.content {
-        RemoteContent::Complete(bytes) => Either::Left(Full::new(bytes)),
+        RemoteContent::Complete(bytes) => Content::Complete(bytes),
         RemoteContent::Stream(body) => stream_remote_body(Bytes::new(), body, executor).await?,
     };
-    let mut converted = Response::new(content);
-    (*converted.status_mut(), *converted.headers_mut()) =
-        (response.head.status, response.head.headers);
-    converted.headers_mut().remove(names::WARMUP);
-    if let Some(code) = error_code {
-        converted.extensions_mut().insert(code);
-    }
-    Ok(converted)
+    let mut head = response.head;
+    head.headers.remove(Header::Warmup);
+    Ok(Response { head, content, error_code })
 }
 
 /// Returns `prefix` and then `body`, at the pace of the reader. A failure aborts the response.
@@ -187,8 +167,7 @@ pub(super) async fn stream_remote_body(
         let chunk = chunk.map_err(|error| RequestError::from(build_incomplete_error(&error)))?;
         Ok(chunk.map(|chunk| (chunk, (Bytes::new(), body))))
     };
-    let frames = stream::try_unfold((prefix, body), read_chunk).map_ok(Frame::data);
-    Ok(Either::Right(StreamBody::new(frames).boxed_unsync()))
+    Ok(Content::Stream(stream::try_unfold((prefix, body), read_chunk).boxed()))
 }
 
 pub(super) fn build_incomplete_error(cause: &dyn std::fmt::Display) -> StoreError {

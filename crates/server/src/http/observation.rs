@@ -6,14 +6,13 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use http::{HeaderMap, HeaderValue};
+use recallstore_api::headers::{Header, Headers};
 use recallstore_model::ErrorCode;
 use recallstore_replica::{Operation as BatchOperation, WriteAction};
 use tracing::Level;
 
 use super::Response;
-use super::request_id::{self, select_request_id};
-use super::response::mark_as_never_indexed;
+use super::request_id::{RequestId, select_request_id};
 use super::route::{ReadRoute, Route, WriteRoute};
 use crate::metrics::{ERROR_CODES, Operation, Outcome, RequestMetrics};
 
@@ -32,11 +31,11 @@ pub(super) struct Observation<'a> {
     start: Instant,
     operation: Operation,
     /// `None` once the request is recorded.
-    request_id: Option<HeaderValue>,
+    request_id: Option<RequestId>,
 }
 
 impl<'a> Observation<'a> {
-    pub fn start(metrics: &'a RequestMetrics, headers: &HeaderMap) -> Self {
+    pub fn start(metrics: &'a RequestMetrics, headers: &Headers) -> Self {
         let request_id = Some(select_request_id(headers));
         Self { metrics, start: Instant::now(), operation: Operation::Other, request_id }
     }
@@ -80,18 +79,18 @@ impl<'a> Observation<'a> {
         self.operation = Operation::Forward;
     }
 
-    pub fn request_id(&self) -> Option<&HeaderValue> {
+    pub fn request_id(&self) -> Option<&RequestId> {
         self.request_id.as_ref()
     }
 
     /// Records the request, and adds its id to `response`.
     pub fn finish(mut self, code: Option<ErrorCode>, response: &mut Response) {
         if let Some(id) = self.record_request(code.map_or(Outcome::Ok, Outcome::from_code), code) {
-            response.headers_mut().insert(request_id::HEADER_NAME, mark_as_never_indexed(id));
+            response.head.headers.insert(Header::RequestId, id);
         }
     }
 
-    fn record_request(&mut self, outcome: Outcome, code: Option<ErrorCode>) -> Option<HeaderValue> {
+    fn record_request(&mut self, outcome: Outcome, code: Option<ErrorCode>) -> Option<RequestId> {
         let (request_id, latency) = (self.request_id.take()?, self.start.elapsed());
         self.metrics.record_request(self.operation, outcome, latency);
         if let Some(code) = code {
@@ -112,7 +111,7 @@ impl Drop for Observation<'_> {
 
 #[cold]
 fn log_request(
-    request_id: &HeaderValue,
+    request_id: &RequestId,
     operation: Operation,
     outcome: Outcome,
     code: Option<ErrorCode>,
@@ -131,7 +130,7 @@ fn log_request(
         ($level:expr, $message:literal) => {
             tracing::event!(
                 $level,
-                request_id = request_id.to_str().ok(),
+                request_id = str::from_utf8(request_id).ok(),
                 operation = operation.as_str(),
                 outcome = outcome.as_str(),
                 code = code.map(|code| &*ERROR_CODES[code as usize].1),
@@ -186,7 +185,7 @@ mod tests {
 
     #[test]
     fn only_an_unfinished_request_counts_as_cancelled() {
-        let (metrics, headers) = (RequestMetrics::default(), HeaderMap::new());
+        let (metrics, headers) = (RequestMetrics::default(), Headers::default());
         drop(Observation::start(&metrics, &headers));
         Observation::start(&metrics, &headers).finish(None, &mut build_response(""));
         let counts = Outcome::ALL.map(|outcome| metrics.count_requests(Operation::Other, outcome));

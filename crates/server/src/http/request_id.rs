@@ -1,54 +1,41 @@
 //! The id that connects a response to its log line.
 
-use std::cell::RefCell;
+use std::cell::Cell;
 
-use bytes::Bytes;
-use http::{HeaderMap, HeaderName, HeaderValue};
+use recallstore_api::headers::{Header, Headers};
+use smallvec::SmallVec;
 
 use crate::random::generate_random_bytes;
 
-pub(super) const HEADER_NAME: HeaderName =
-    HeaderName::from_static(recallstore_api::headers::REQUEST_ID);
-
 const MAX_CLIENT_ID_BYTES: usize = 128;
 const GENERATED_ID_BYTES: usize = 16;
+/// This many consecutive ids share their random digits: 13 digits are random, and 3 count.
+const IDS_PER_PREFIX: u64 = 1 << 12;
 
 thread_local! {
-    /// A header value shares this buffer, so an id needs no allocation of its own.
-    static UNUSED_IDS: RefCell<Bytes> = const { RefCell::new(Bytes::new()) };
+    static NEXT_ID: Cell<u64> = const { Cell::new(0) };
 }
+
+/// ASCII text.
+pub(super) type RequestId = SmallVec<[u8; GENERATED_ID_BYTES]>;
 
 /// Returns the client's id if it is safe to write to a log, and otherwise a new one.
-pub(super) fn select_request_id(headers: &HeaderMap) -> HeaderValue {
-    let is_safe = |id: &&HeaderValue| {
+pub(super) fn select_request_id(headers: &Headers) -> RequestId {
+    let is_safe = |id: &&[u8]| {
         (1..=MAX_CLIENT_ID_BYTES).contains(&id.len())
-            && id
-                .as_bytes()
-                .iter()
-                .all(|byte| byte.is_ascii_alphanumeric() || b"-_.:".contains(byte))
+            && id.iter().all(|byte| byte.is_ascii_alphanumeric() || b"-_.:".contains(byte))
     };
-    headers.get(HEADER_NAME).filter(is_safe).cloned().unwrap_or_else(generate_id)
+    headers.get(Header::RequestId).filter(is_safe).map_or_else(generate_id, RequestId::from_slice)
 }
 
-fn generate_id() -> HeaderValue {
-    UNUSED_IDS.with_borrow_mut(|ids| {
-        if ids.is_empty() {
-            *ids = generate_id_block();
-        }
-        HeaderValue::from_maybe_shared(ids.split_to(GENERATED_ID_BYTES)).expect("ids are ASCII")
-    })
-}
-
-/// Returns 4,096 hexadecimal ids: 13 random digits, and 3 that count.
-fn generate_id_block() -> Bytes {
-    let encode_digit = |value: usize| b"0123456789abcdef"[value % 16];
-    let first_id =
-        generate_random_bytes::<GENERATED_ID_BYTES>().map(|byte| encode_digit(byte.into()));
-    let mut ids = vec![first_id; 1 << 12];
-    for (index, id) in ids.iter_mut().enumerate() {
-        id[13..].copy_from_slice(&[index >> 8, index >> 4, index].map(encode_digit));
+fn generate_id() -> RequestId {
+    let mut number = NEXT_ID.get();
+    if number.is_multiple_of(IDS_PER_PREFIX) {
+        number = u64::from_le_bytes(generate_random_bytes()).wrapping_mul(IDS_PER_PREFIX);
     }
-    ids.into_flattened().into()
+    NEXT_ID.set(number.wrapping_add(1));
+    let encode_digit = |index| b"0123456789abcdef"[(number >> (60 - 4 * index)) as usize % 16];
+    RequestId::from_buf(std::array::from_fn(encode_digit))
 }
 
 #[cfg(test)]
@@ -59,7 +46,7 @@ mod tests {
 
     #[test]
     fn generated_ids_are_unique_across_blocks() {
-        let ids: HashSet<_> = (0..10_000).map(|_| generate_id().as_bytes().to_vec()).collect();
+        let ids: HashSet<_> = (0..10_000).map(|_| generate_id()).collect();
         assert_eq!(ids.len(), 10_000);
     }
 }

@@ -1,11 +1,10 @@
 //! Builds JSON responses.
 
 use bytes::Bytes;
-use http::header::{CONTENT_TYPE, DATE, ETAG, RETRY_AFTER, WWW_AUTHENTICATE};
-use http::{HeaderValue, StatusCode};
-use http_body_util::combinators::UnsyncBoxBody;
-use http_body_util::{Either, Full};
-use jiff::fmt::rfc2822::DateTimePrinter;
+use futures_util::stream::BoxStream;
+use http::StatusCode;
+use recallstore_api::headers::{Header, Headers};
+use recallstore_api::message::ResponseHead;
 use recallstore_api::{ErrorDetail, ErrorResponse, ReadFields};
 use recallstore_model::{EntityTag, ErrorCode, OwnedEntry, StoreError};
 use recallstore_replica::{RequestError, RequestResult};
@@ -14,10 +13,34 @@ use serde::Serialize;
 
 use super::execution::MAX_INLINE_BYTES;
 
-/// A complete body, or a stream of unknown length.
-pub(super) type Content = Either<Full<Bytes>, UnsyncBoxBody<Bytes, RequestError>>;
-pub(super) type Response = http::Response<Content>;
+pub(crate) enum Content {
+    Complete(Bytes),
+    /// An error aborts the response.
+    Stream(BoxStream<'static, RequestResult<Bytes>>),
+}
 
+pub(crate) struct Response {
+    pub head: ResponseHead,
+    pub content: Content,
+    /// The code by which the metrics count the request.
+    pub error_code: Option<ErrorCode>,
+}
+
+impl Response {
+    /// Returns a response with status 200.
+    pub fn new(content: Content) -> Self {
+        let headers = Headers::with_capacity(HEADER_CAPACITY_BYTES);
+        Self { head: ResponseHead { status: StatusCode::OK, headers }, content, error_code: None }
+    }
+
+    pub fn with_header(mut self, header: Header, value: impl AsRef<[u8]>) -> Self {
+        self.head.headers.insert(header, value);
+        self
+    }
+}
+
+/// Enough for the headers of a read or a write.
+const HEADER_CAPACITY_BYTES: usize = 128;
 /// Enough for a receipt, or for the read fields of a cluster of 12.
 const ENVELOPE_BYTES: usize = 768;
 /// Field names, timestamps and identifiers of one memory, beyond their stored size.
@@ -31,7 +54,7 @@ pub(super) fn render_json(value: &impl Serialize, estimated_bytes: usize) -> Res
 }
 
 pub(super) fn build_response(body: impl Into<Bytes>) -> Response {
-    Response::new(Either::Left(Full::new(body.into())))
+    Response::new(Content::Complete(body.into()))
 }
 
 pub(super) fn build_json_response(mut body: Vec<u8>) -> Response {
@@ -39,28 +62,8 @@ pub(super) fn build_json_response(mut body: Vec<u8>) -> Response {
     mark_as_json(build_response(body))
 }
 
-pub(super) fn mark_as_json(mut response: Response) -> Response {
-    response
-        .headers_mut()
-        .insert(CONTENT_TYPE, const { HeaderValue::from_static("application/json") });
-    response
-}
-
-/// Keeps a `value` that differs in each response out of HTTP/2's dynamic header table. The encoder
-/// would compare it with every earlier value of its name, and evict the headers that do repeat.
-pub(super) fn mark_as_never_indexed(mut value: HeaderValue) -> HeaderValue {
-    value.set_sensitive(true);
-    value
-}
-
-/// Adds the `Date` that hyper would add to an HTTP/2 response. hyper's values would fill the
-/// dynamic header table within a minute (journal/request-cpu.md).
-pub(super) fn add_never_indexed_date(response: &mut Response) {
-    let printer = DateTimePrinter::new();
-    if let Ok(text) = printer.timestamp_to_rfc9110_string(&jiff::Timestamp::now()) {
-        let date = HeaderValue::try_from(text).expect("an HTTP date is ASCII");
-        response.headers_mut().entry(DATE).or_insert(mark_as_never_indexed(date));
-    }
+pub(super) fn mark_as_json(response: Response) -> Response {
+    response.with_header(Header::ContentType, "application/json")
 }
 
 pub(super) fn render_small_json(value: &impl Serialize) -> Response {
@@ -104,10 +107,8 @@ pub(super) fn charge_response(byte_count: usize) -> RequestResult<()> {
     charge_memory(byte_count).map_err(|_| RequestError::WouldBlock)
 }
 
-pub(super) fn add_entity_tag(mut response: Response, tag: EntityTag) -> Response {
-    let value = format!("\"{tag}\"").try_into().expect("an entity tag is ASCII");
-    response.headers_mut().insert(ETAG, value);
-    response
+pub(super) fn add_entity_tag(response: Response, tag: EntityTag) -> Response {
+    response.with_header(Header::EntityTag, format!("\"{tag}\""))
 }
 
 pub(super) fn render_error(mut error: StoreError, read: Option<ReadFields>) -> Response {
@@ -115,19 +116,16 @@ pub(super) fn render_error(mut error: StoreError, read: Option<ReadFields>) -> R
     render_error_response(ErrorResponse { error: error.into(), shards: Vec::new(), read })
 }
 
-/// Attaches the code as an extension, by which the request's metrics count it, unless a read has
-/// only found no memory.
+/// A read that has only found no memory does not count as an error in the metrics.
 pub(super) fn render_error_response(body: ErrorResponse) -> Response {
     let code = body.error.code;
     let mut response = render_small_json(&body);
-    if code != ErrorCode::NotFound {
-        response.extensions_mut().insert(code);
-    }
-    *response.status_mut() = StatusCode::from_u16(code.to_http_status()).expect("a valid status");
+    response.error_code = (code != ErrorCode::NotFound).then_some(code);
+    response.head.status = StatusCode::from_u16(code.to_http_status()).expect("a valid status");
     if matches!(code.to_http_status(), 429 | 503) {
-        response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        response.head.headers.insert(Header::RetryAfter, "1");
     } else if code == ErrorCode::Unauthorized {
-        response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        response.head.headers.insert(Header::WwwAuthenticate, "Bearer");
     }
     response
 }
@@ -136,7 +134,7 @@ pub(super) fn render_error_response(body: ErrorResponse) -> Response {
 pub(super) fn render_token_error(error: StoreError, token: &str) -> Response {
     let body = serde_json::json!({"error": ErrorDetail::from(error), "token": token});
     let mut response = render_small_json(&body);
-    *response.status_mut() = StatusCode::BAD_REQUEST;
+    response.head.status = StatusCode::BAD_REQUEST;
     response
 }
 

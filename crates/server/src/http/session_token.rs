@@ -1,14 +1,12 @@
 //! Reads the session token of a request, and writes that of its response.
 
-use http::{HeaderMap, HeaderName};
 use recallstore_api::ReadFields;
+use recallstore_api::headers::{Header, Headers};
 use recallstore_model::limits::{MAX_TOKEN_BYTES, check_range};
 use recallstore_model::{ErrorCode, SentToken, ShardId, StoreError, Token, UnresolvedPut};
 use recallstore_replica::ReadContext;
 
 use super::{Api, ApiResult};
-
-pub(super) const HEADER_NAME: HeaderName = HeaderName::from_static(recallstore_api::headers::TOKEN);
 
 /// The token of one request, from its headers and its body.
 pub(super) struct RequestToken {
@@ -17,11 +15,9 @@ pub(super) struct RequestToken {
 }
 
 impl RequestToken {
-    pub fn new(api: &'static Api, headers: &HeaderMap) -> Self {
+    pub fn new(api: &'static Api, headers: &Headers) -> Self {
         let mut sent = SentToken::new(api.replica.config().restored_at);
-        for value in headers.get_all(HEADER_NAME) {
-            sent.add_parts(&String::from_utf8_lossy(value.as_bytes()));
-        }
+        headers.get_text(Header::Token).inspect(|parts| sent.add_parts(parts));
         Self { api, sent }
     }
 

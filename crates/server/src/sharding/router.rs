@@ -8,9 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use http::header::CONTENT_LENGTH;
-use http::response::Parts;
-use http::{Request, StatusCode};
+use http::StatusCode;
+use recallstore_api::headers::Header;
+use recallstore_api::message::{Request, ResponseHead};
 use recallstore_api::routing::compute_failover_order;
 use recallstore_model::{ErrorCode, Member, ReplicaName, ShardRecord, StoreError};
 use recallstore_replica::Replica;
@@ -30,7 +30,7 @@ const CONNECT_STAGGER: Duration = Duration::from_millis(250);
 
 /// The response of another replica.
 pub(crate) struct RemoteResponse {
-    pub head: Parts,
+    pub head: ResponseHead,
     pub content: RemoteContent,
 }
 
@@ -43,7 +43,7 @@ pub(crate) enum RemoteContent {
 
 impl RemoteResponse {
     pub fn get_content_length(&self) -> Option<usize> {
-        self.head.headers.get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok()
+        self.head.headers.get_integer(Header::ContentLength)?.try_into().ok()
     }
 
     /// Returns the code in the body of an error response.
@@ -87,7 +87,7 @@ impl ShardRouter {
         &self,
         shard: &ShardRecord,
         assistant_hash: usize,
-        request: &Request<Bytes>,
+        request: &Request,
         is_write: bool,
     ) -> Result<RemoteResponse, StoreError> {
         let order =
@@ -124,7 +124,7 @@ impl ShardRouter {
     pub async fn send_attempt(
         &self,
         connection: OpenConnection,
-        request: &Request<Bytes>,
+        request: &Request,
         is_write: bool,
     ) -> Result<Attempt, StoreError> {
         if is_write {
@@ -144,7 +144,7 @@ impl ShardRouter {
             Ok(Attempt::Unanswered(failure))
         };
         let (head, body) = match connection.send_request(request.clone()).await {
-            Ok(response) => response.into_parts(),
+            Ok(response) => response,
             Err(error) => return report_failure(&error, error.was_sent),
         };
         let mut response = RemoteResponse { head, content: RemoteContent::Stream(body) };

@@ -3,9 +3,8 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use http::HeaderValue;
-use http::header::CONTENT_TYPE;
 use parking_lot::Mutex;
+use recallstore_api::headers::Header;
 use recallstore_api::{BackupSource, OkResponse, OpenBackupRequest, OpenBackupResponse};
 use recallstore_model::{BACKUP_FORMAT_VERSION, ErrorCode, StoreError, VersionVector};
 use recallstore_replica::{PinnedLog, StoredPage};
@@ -103,8 +102,7 @@ impl Api {
                     StoreError::new(ErrorCode::Repairing, format!("{error}; try another replica"))
                 })?;
                 let mut response = build_response(bytes);
-                let content_type = HeaderValue::from_static("application/octet-stream");
-                response.headers_mut().insert(CONTENT_TYPE, content_type);
+                response.head.headers.insert(Header::ContentType, "application/octet-stream");
                 Ok(response)
             }
             BackupRoute::Close { id } => {

@@ -24,7 +24,7 @@ fn find_undescribed_routes(paths: &Value) -> BTreeSet<String> {
     let mut pending: Vec<_> = candidates.into_iter().map(|path| (path, 3)).collect();
     while let Some((path, remaining_depth)) = pending.pop() {
         let methods = list_allowed_methods(&path);
-        for method in methods.to_str().unwrap().split_terminator(", ") {
+        for method in methods.split_terminator(", ") {
             // HEAD is implied by GET.
             let key = method.replace("HEAD", "GET").to_lowercase();
             let mut described = templates.iter().filter(|(_, item)| item.get(&key).is_some());

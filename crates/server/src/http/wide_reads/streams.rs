@@ -1,7 +1,6 @@
 //! The reads of several shards whose every page comes from one shard: exports and conflicts.
 
 use bytes::{Bytes, BytesMut};
-use http_body_util::{Either, Full};
 use recallstore_api::{ConflictsResponse, ExportHeader, ExportRequest};
 use recallstore_model::ShardId;
 use recallstore_replica::ConflictCursor;
@@ -10,7 +9,7 @@ use super::subrequests::{Failure, Subrequest, Subrequests};
 use crate::http::cursor::CursorKind;
 use crate::http::forwarding::{build_incomplete_error, stream_remote_body};
 use crate::http::handlers::export::build_export_response;
-use crate::http::response::render_json;
+use crate::http::response::{Content, render_json};
 use crate::http::route::Parameters;
 use crate::http::{ApiResult, Response};
 use crate::sharding::router::RemoteContent;
@@ -45,7 +44,7 @@ pub(super) async fn export_memories(
         let header = ExportHeader { next_cursor, read: shards.build_read_fields()?, ..header };
         let prefix = [&serde_json::to_vec(&header)?, &b"\n"[..], &rest].concat().into();
         return Ok(build_export_response(match response.content {
-            RemoteContent::Complete(_) => Either::Left(Full::new(prefix)),
+            RemoteContent::Complete(_) => Content::Complete(prefix),
             RemoteContent::Stream(body) => {
                 stream_remote_body(prefix, body, shards.executor()).await?
             }

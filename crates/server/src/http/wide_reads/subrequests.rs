@@ -1,18 +1,19 @@
 //! Sends one read to several shards, each with its range and its parts of the token.
 
 use bytes::Bytes;
-use http::{HeaderValue, Request};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use recallstore_api::headers::{Header, is_valid_value};
+use recallstore_api::message::Request;
 use recallstore_api::routing::hash_assistant;
 use recallstore_api::{ErrorResponse, ReadFields};
 use recallstore_model::{ErrorCode, ShardId, ShardRecord, StoreError, TokenPart, TokenSet};
 use recallstore_replica::Scope;
 use serde::Serialize;
 
+use crate::http::ApiResult;
 use crate::http::execution::RequestExecutor;
 use crate::http::forwarding::{RoutedRequest, build_incomplete_error};
 use crate::http::response::render_error_response;
-use crate::http::{ApiResult, session_token};
 use crate::sharding::merge::MergedReadFields;
 use crate::sharding::router::{RemoteContent, RemoteResponse};
 
@@ -154,15 +155,13 @@ impl<'s, 'a, 'm> Subrequests<'s, 'a, 'm> {
         shard: &ShardRecord,
         subrequest: &Subrequest,
         token: &str,
-    ) -> ApiResult<Request<Bytes>> {
-        let uri = &self.request.head.uri;
+    ) -> ApiResult<Request> {
+        let (path, query) = self.request.head.split_target();
         let is_kept = |pair: &&str| {
             let name = pair.split_once('=').map_or(*pair, |(name, _)| name);
             subrequest.query.iter().all(|(replaced, _)| *replaced != name)
         };
-        let mut pairs = Vec::from_iter(
-            uri.query().unwrap_or_default().split('&').filter(is_kept).map(str::to_owned),
-        );
+        let mut pairs = Vec::from_iter(query.split('&').filter(is_kept).map(str::to_owned));
         let range_end = shard.range.end.as_deref().unwrap_or_default();
         let added = subrequest.query.iter().map(|(name, value)| (*name, value.as_str()));
         for (name, value) in
@@ -171,19 +170,13 @@ impl<'s, 'a, 'm> Subrequests<'s, 'a, 'm> {
             pairs.push(format!("{name}={}", utf8_percent_encode(value, NON_ALPHANUMERIC)));
         }
         let mut request = self.request.build_request(subrequest.body.clone());
-        *request.uri_mut() =
-            format!("{}?{}", uri.path(), pairs.join("&")).parse().map_err(|error| {
-                StoreError::invalid_request(format!("the query is invalid: {error}"))
-            })?;
-        let token =
-            HeaderValue::from_str(token).ok().filter(|_| token.len() <= MAX_SHARD_TOKEN_BYTES);
-        let mut token = token.ok_or_else(|| {
+        request.head.target = format!("{path}?{}", pairs.join("&"));
+        if token.len() > MAX_SHARD_TOKEN_BYTES || !is_valid_value(token.as_bytes()) {
             let message =
                 format!("the token's parts for shard {} were not issued by this cluster", shard.id);
-            StoreError::new(ErrorCode::InvalidToken, message)
-        })?;
-        token.set_sensitive(true);
-        request.headers_mut().insert(session_token::HEADER_NAME, token);
+            return Err(StoreError::new(ErrorCode::InvalidToken, message));
+        }
+        request.head.headers.insert(Header::Token, token);
         Ok(request)
     }
 

@@ -15,8 +15,8 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use h2::client::SendRequest;
 use h2::{Ping, PingPong, Reason, RecvStream};
-use http::uri::{Authority, Scheme};
-use http::{Request, Response, Uri, header};
+use http::header;
+use recallstore_api::message::{Request, ResponseHead};
 use recallstore_model::ReplicaName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Notify, watch};
@@ -245,19 +245,21 @@ impl OpenConnection {
         self.request.0.name
     }
 
-    /// The URI of `request` needs only a path and a query.
     pub async fn send_request(
         mut self,
-        request: Request<Bytes>,
-    ) -> Result<Response<RemoteBody>, SendError> {
-        let (mut head, body) = request.into_parts();
-        let mut uri = head.uri.into_parts();
-        (uri.scheme, uri.authority) = (Some(Scheme::HTTPS), Some(Authority::from_static("peer")));
-        head.uri = Uri::from_parts(uri).expect("the URI has a path");
+        Request { head, body }: Request,
+    ) -> Result<(ResponseHead, RemoteBody), SendError> {
+        let uri = format!("https://peer{}", head.target);
+        let request = http::Request::builder().method(head.method).uri(uri).body(());
+        let mut request = request
+            .map_err(|_| SendError { was_sent: false, cause: Reason::PROTOCOL_ERROR.into() })?;
+        *request.headers_mut() = head.headers.into_http(1);
+        // This keeps a value out of the HPACK table, which the requests of all tenants share.
+        request.headers_mut().values_mut().for_each(|value| value.set_sensitive(true));
         if !body.is_empty() {
-            head.headers.insert(header::CONTENT_LENGTH, body.len().into());
+            request.headers_mut().insert(header::CONTENT_LENGTH, body.len().into());
         }
-        let result = self.sender.send_request(Request::from_parts(head, ()), body.is_empty());
+        let result = self.sender.send_request(request, body.is_empty());
         let (response, mut upload) =
             result.map_err(|cause| SendError { was_sent: false, cause })?;
         if !body.is_empty() {
@@ -267,7 +269,8 @@ impl OpenConnection {
         let response = response.await;
         let response =
             response.map_err(|cause| SendError { was_sent: !is_unprocessed(&cause), cause })?;
-        Ok(response.map(|stream| RemoteBody { stream, _request: self.request }))
+        let (head, stream) = response.into_parts();
+        Ok((ResponseHead::from_http(&head), RemoteBody { stream, _request: self.request }))
     }
 }
 

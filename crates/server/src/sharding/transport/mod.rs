@@ -9,8 +9,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use http::Request;
+use http::Method;
 use parking_lot::RwLock;
+use recallstore_api::headers::Headers;
+use recallstore_api::message::{Request, RequestHead};
 use recallstore_model::{Member, ReplicaName, TokenKey};
 use recallstore_replica::ReplicaConfig;
 
@@ -69,8 +71,9 @@ impl ShardTransport {
     /// 200. It fails if `member` is silent for 2 s, and has no other timeout.
     pub async fn call_member(&self, member: &Member, name: &str, body: Bytes) -> Result<Bytes> {
         let connection = self.get_connection(member).wait_until_open().await?;
-        let request = Request::post(format!("{PEER_PATH_PREFIX}{name}")).body(body)?;
-        let (head, mut body) = connection.send_request(request).await?.into_parts();
+        let target = format!("{PEER_PATH_PREFIX}{name}");
+        let head = RequestHead { method: Method::POST, target, headers: Headers::default() };
+        let (head, mut body) = connection.send_request(Request { head, body }).await?;
         let body = body.read_to_end().await.context("the response is incomplete")?;
         ensure!(head.status.is_success(), "{}", String::from_utf8_lossy(&body).trim_end());
         Ok(body)
