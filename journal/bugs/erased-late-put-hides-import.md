@@ -7,6 +7,5 @@
 - **Why no merge rule helps:** The put hides the import and its updates. That is the state in which the put arrived in time, and the import then met an erased id (W6). Every entry for that id at that time hides the import, and an acknowledgement needs an entry.
 - **Fix:** A replica that holds an erase of the assistant answers `erased` for every id that it does not know, so no acknowledged import exists to be hidden. An import with `overwrite` is a put after the erase, and wins. Dropping old tombstones needs this too, or an import would return a memory that was deleted before the erase.
 - **Cost:** Filling an erased assistant again needs `overwrite`.
-- **Open:** An import on a replica that lacks the erase still creates the memory, and survives if it is later. Hiding it needs a mark of imports in the entry header, the row and the index slot, and the flag bytes of the first two are full. Imports of older releases must not get that mark, because those after an erase are live.
-  Storing a `creation` that is years before the timestamp needs no new field, and updates inherit it. But the earliest creation in a generation counts, so such an import would make the erase hide a later add of the same id, with its updates. It was not built.
+- **Second fix:** An import on a replica that lacked the erase still created the memory, and survived if it was later. [Every erase now hides every import](../import-generations.md).
 - **Test:** `test_erased_put_hides_no_later_import` in `tools/regressions/test_late_attempts.py`, and two scenarios for the reports in the simulator's `late_attempts.rs`.

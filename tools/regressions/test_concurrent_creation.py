@@ -58,7 +58,6 @@ async def test_erasure_keeps_text_of_concurrently_imported_memory(module_cluster
         assert (actual["text"], actual["etag"]) == (expected["text"], expected["etag"])
 
 
-@mark_known_issue("an update of the embedding protects only an imported text from imports")
 async def test_replacing_import_keeps_embedding_update_of_added_memory(module_cluster):
     client, (first, second, _) = ApiClient(module_cluster, "added"), module_cluster.replicas[::2]
     embedding = [1.0] * DIMENSION
@@ -181,7 +180,6 @@ async def test_updated_import_keeps_created_at_against_different_import(module_c
         assert (await client.send_until_ok(replica, "POST", "/v1/audit"))["ok"]
 
 
-@mark_known_issue("a merging update stores the date of an earlier attempt", is_deterministic=False)
 async def test_erasure_keeps_created_at_of_repeated_import_after_different_one(module_cluster):
     client, (first, second, third) = (
         ApiClient(module_cluster, "three"),

@@ -75,6 +75,20 @@ async def test_imports_are_not_reported_as_lost_to_each_other(module_cluster):
             assert not [(lost, winner) for lost, winner in conflicts if (winner, lost) in conflicts]
 
 
+async def test_erase_hides_later_import_of_cut_off_region(module_cluster):
+    client, (first, second) = ApiClient(module_cluster, "erased"), module_cluster.replicas[::2]
+    async with partition_regions(module_cluster):
+        await client.erase_assistant(first)
+        await wait_for_later_time(module_cluster, second, first)
+        for memory_id in ("drink", "food"):
+            await import_text(client, second, "tea", memory_id)
+        await update_embedding(client, second, "tea")
+    for replica in module_cluster.replicas:
+        assert await client.list_ids(replica) == []
+        assert (await client.send_until_ok(replica, "POST", "/v1/audit"))["ok"]
+    assert len(await list_conflicts(client, "text", "food")) == 1
+
+
 async def add_and_import_concurrently(client):
     """The add gets an update of its embedding, and the import a later patch. Returns the memory."""
     first, second = client.cluster.replicas[::2]
@@ -88,7 +102,6 @@ async def add_and_import_concurrently(client):
     return await client.get_memory(first, memory_id)
 
 
-@mark_known_issue("an update of the embedding does not raise the position of an added text")
 async def test_live_text_of_add_is_not_reported_as_lost_to_import(module_cluster):
     client = ApiClient(module_cluster, "report")
     memory = await add_and_import_concurrently(client)
@@ -98,7 +111,6 @@ async def test_live_text_of_add_is_not_reported_as_lost_to_import(module_cluster
         assert [origin.partition(".")[0] for (origin, _), _ in conflicts] == [expected]
 
 
-@mark_known_issue("the text follows the embedding, and the metadata follows the latest update")
 async def test_text_and_metadata_come_from_one_creation(module_cluster):
     memory = await add_and_import_concurrently(ApiClient(module_cluster, "fields"))
     with check_promise():

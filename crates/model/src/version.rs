@@ -10,8 +10,9 @@ use crate::{Incarnation, Sequence, Timestamp, VectorId};
 /// Total order of one memory's entries.
 ///
 /// With timestamp t, `(generation, revision)` is (t, t) for a put, delete or erase, and
-/// (the generation that it read, t) for an update. For an add it is (0, !t), which is negative as
-/// a signed number, so the earliest attempt is the greatest. An add of format 1 has (0, 0).
+/// (the generation that it read, t) for an update. An add or import has an initial generation and
+/// the revision !t, which is negative as a signed number, so the earliest attempt is the greatest.
+/// An add of format 1 has (0, 0).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Pod, Zeroable)]
 #[repr(C)]
 pub struct Version {
@@ -22,6 +23,31 @@ pub struct Version {
 }
 
 impl Version {
+    /// The generation of an import, and of an add before disk format 5.
+    pub const IMPORT_GENERATION: Timestamp = Timestamp(0);
+    /// The generation of an add. It is above those that repairs of an import start, 1 ns apart.
+    pub const ADD_GENERATION: Timestamp = Timestamp(1_000_000);
+
+    /// Whether an add or import started the generation, and not a put, a delete or a repair.
+    #[inline]
+    pub fn has_initial_generation(&self) -> bool {
+        [Self::IMPORT_GENERATION, Self::ADD_GENERATION].contains(&self.generation)
+    }
+
+    /// Returns the generation in ETags and traces, where every initial one is zero. The attempts of
+    /// one add can have different initial generations.
+    #[inline]
+    pub fn get_public_generation(&self) -> Timestamp {
+        if self.has_initial_generation() { Timestamp(0) } else { self.generation }
+    }
+
+    /// Returns the timestamp of the entry that has this version and `creation`.
+    #[inline]
+    pub fn to_timestamp(&self, creation: Timestamp) -> Timestamp {
+        let is_add = self.revision.0.cast_signed() < 0;
+        if is_add { Timestamp(!self.revision.0) } else { self.revision.max(creation) }
+    }
+
     /// Returns the revision as a time, which is zero for an add.
     #[inline]
     pub fn revision_time(&self) -> Timestamp {

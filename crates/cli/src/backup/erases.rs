@@ -1,11 +1,11 @@
 //! Tracks the erases of an export, to select the erased memories that its backup may lack.
 //!
-//! An import creates every id that has no entry, even after an erase. So the export needs a delete
-//! for each of those memories.
+//! A repeated add creates its id again if that has no entry, even after an erase. So the export
+//! needs a delete for each of those memories. An import needs none, since every erase hides it.
 
 use std::collections::HashMap;
 
-use recallstore_model::{Entry, OperationKind, Timestamp, is_erased};
+use recallstore_model::{Ancestor, Entry, OperationKind, Timestamp, is_erased};
 
 /// The timestamp of each assistant's latest erase.
 #[derive(Default)]
@@ -26,6 +26,7 @@ impl LatestErases {
 
     pub fn hides_entry(&self, entry: Entry<'_>) -> bool {
         entry.operation().has_content()
+            && entry.creation() != Ancestor::IMPORT.creation
             && self
                 .0
                 .get(entry.assistant())

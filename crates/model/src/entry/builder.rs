@@ -46,11 +46,18 @@ pub struct Content<'a> {
     pub updated_at: Option<DateTime>,
 }
 
-/// What an update inherits from the version that it read.
+/// What an update inherits from the version that it read, or what an add or import starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ancestor {
     pub generation: Timestamp,
     pub creation: Timestamp,
+}
+
+impl Ancestor {
+    pub const ADD: Self = Self { generation: Version::ADD_GENERATION, creation: UNSTAMPED };
+    /// An import precedes every other write of its id, and every erase of its assistant.
+    pub const IMPORT: Self =
+        Self { generation: Version::IMPORT_GENERATION, creation: Timestamp(0) };
 }
 
 /// One operation whose fields are within the limits.
@@ -60,7 +67,8 @@ pub struct EntryDraft<'a> {
     pub assistant: &'a str,
     pub id: &'a str,
     pub content: Content<'a>,
-    /// Used only by an update. `None` means that it updates a put of the same frame.
+    /// Used only by an update or add. `None` means that the update follows a put of the same
+    /// frame, or `Ancestor::ADD`.
     pub ancestor: Option<Ancestor>,
 }
 
@@ -135,10 +143,10 @@ impl FrameBuilder {
 
     pub fn push_entry_with_history(&mut self, draft: EntryDraft<'_>, history: &EntryHistory<'_>) {
         let EntryDraft { operation, assistant, id, content, ancestor } = draft;
-        let (generation, creation) = match (operation, ancestor) {
-            (OperationKind::Update, Some(ancestor)) => (ancestor.generation, ancestor.creation),
-            (OperationKind::Add, _) => (Timestamp(0), UNSTAMPED),
-            _ => (UNSTAMPED, UNSTAMPED),
+        let Ancestor { generation, creation } = match (operation, ancestor) {
+            (OperationKind::Update | OperationKind::Add, Some(ancestor)) => ancestor,
+            (OperationKind::Add, None) => Ancestor::ADD,
+            _ => Ancestor { generation: UNSTAMPED, creation: UNSTAMPED },
         };
         let header = Header {
             operation: operation as u8,

@@ -5,7 +5,8 @@ use smallvec::SmallVec;
 use crate::{Incarnation, Sequence, Timestamp, Version};
 
 /// Whether an assistant's latest erase hides a memory. `creation` is the timestamp of the put or
-/// add that the memory descends from; `erase` is zero if there was no erase.
+/// add that the memory descends from, or zero for an import, which every erase therefore hides.
+/// `erase` is zero if there was no erase.
 #[inline]
 pub fn is_erased(creation: Timestamp, erase: Timestamp) -> bool {
     creation < erase
@@ -15,7 +16,7 @@ pub fn is_erased(creation: Timestamp, erase: Timestamp) -> bool {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Lineage {
     pub version: Version,
-    /// The timestamp of the put or add that the entry descends from.
+    /// See [`crate::Entry::creation`].
     pub creation: Timestamp,
     /// For an update, the greatest entry of another origin that it read. Zero if none is known.
     pub parent: (Incarnation, Sequence),

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use recallstore_model::{
     EmbeddingKind, EntityTag, Entries, ErrorCode, FieldName, OperationKind, StoreError, Timestamp,
-    VersionVector, merge_entries,
+    Version, VersionVector, merge_entries,
 };
 use recallstore_replica::{EmbeddingInput, Operation, Precondition, WriteAction};
 
@@ -31,11 +31,16 @@ struct TaggedState {
 
 impl TaggedState {
     fn matches_record(&self, record: &Record) -> bool {
-        self.generation == record.generation
+        self.generation == get_tagged_generation(record)
             && self.fields.has_same_ranks(&record.fields)
             && self.fields.has_same_content(&record.fields)
             && self.fields.find_attempt_date() == record.fields.find_attempt_date()
     }
+}
+
+/// The attempts of an add are one state, also if one has joined the generation of an import.
+fn get_tagged_generation(record: &Record) -> Timestamp {
+    if record.generation == Version::ADD_GENERATION { Timestamp(0) } else { record.generation }
 }
 
 impl EntityTags {
@@ -57,7 +62,7 @@ impl EntityTags {
     }
 
     fn check_tag(&mut self, tag: EntityTag, record: &Record, source_ids: Vec<EntryId>) {
-        let (generation, fields) = (record.generation, record.fields.clone());
+        let (generation, fields) = (get_tagged_generation(record), record.fields.clone());
         let known = self.0.entry(tag.0).or_insert(TaggedState { generation, fields, source_ids });
         require!("C4", known.matches_record(record), "{record:?} has the ETag of {known:?}");
     }

@@ -116,6 +116,16 @@ impl<'a> Commit<'a> {
                 }
                 None => Record::for_replacement(entry, &changes, dimension),
             };
+            if entry.operation() == OperationKind::Add {
+                let held = model.find_memory(entry.assistant(), entry.id(), self.held);
+                if matches!(self.write.input.action, WriteAction::Import(_)) {
+                    // W6: every other write and every erase follows it.
+                    (record.generation, record.creation) = (Timestamp(0), Timestamp(0));
+                } else if held.is_some_and(|held| held.winner.generation < record.generation) {
+                    // T3: a repeat does not replace the import that its replica holds.
+                    record.generation = Timestamp(0);
+                }
+            }
             let has_opaque_key = entry.request().is_some() && self.write.key_timestamp.is_none();
             if entry.operation() == OperationKind::Add
                 && (has_opaque_key || matches!(self.write.input.action, WriteAction::Import(_)))

@@ -2,7 +2,9 @@
 
 use std::cmp::Reverse;
 
-use recallstore_model::{Entry, FieldId, OperationKind, OwnedEntry, Revision, Timestamp, WriterId};
+use recallstore_model::{
+    Entry, FieldId, OperationKind, OwnedEntry, Revision, Timestamp, Version, WriterId,
+};
 use recallstore_replica::MemoryChanges;
 
 use super::fields::{FieldRank, Fields, UPDATED_AT, UpdateOrder, Values};
@@ -17,7 +19,8 @@ pub struct Record {
     pub entry: OwnedEntry,
     pub generation: Timestamp,
     pub revision: Timestamp,
-    /// The timestamp of the put or of the earliest add that this version descends from.
+    /// The timestamp of the put or of the earliest add that this version descends from. Zero for an
+    /// import.
     pub creation: Timestamp,
     /// The timestamp of the request. That of a late update's entry is greater.
     pub request_timestamp: Timestamp,
@@ -38,7 +41,7 @@ impl Record {
             if entry.operation() == OperationKind::Add { Timestamp(0) } else { timestamp };
         Self {
             entry: entry.to_owned_entry(),
-            generation: revision,
+            generation: if revision == timestamp { timestamp } else { Version::ADD_GENERATION },
             revision,
             creation: timestamp,
             request_timestamp: timestamp,

@@ -2,10 +2,11 @@
 
 use recallstore_model::ErrorCode::{NotFound, ReplicationTimeout};
 use recallstore_model::ImportOutcome::{Created, Deleted, Different, Erased, Replaced, Unchanged};
-use recallstore_replica::{EmbeddingInput, MemoryChanges};
+use recallstore_replica::{EmbeddingInput, MemoryChanges, Operation};
 use recallstore_simulator::Simulation;
 
 use crate::compaction::delete_memory;
+use crate::retries::build_memory;
 use crate::{UNTIL_HEALED, build_text_update, build_update, execute_operation, send_attempt};
 
 #[test]
@@ -34,6 +35,40 @@ fn a_repeated_import_undoes_nothing_even_in_a_cut_off_region() {
         cluster.check_recovery();
         assert_eq!(cluster.get_text(2, "drink"), expected_text);
     }
+}
+
+#[test]
+fn an_erase_hides_a_later_import_of_a_cut_off_region_and_its_update() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    let erase = cluster.begin_erase();
+    cluster.complete_write(erase, 0).unwrap();
+    for id in ["drink", "food"] {
+        let import = cluster.begin_import(id, "tea");
+        assert_eq!(send_attempt(&mut cluster, import, 2).unwrap().import_outcomes, [Created]);
+    }
+    execute_operation(&mut cluster, 2, build_text_update("food", "rice"));
+    cluster.check_recovery();
+    for id in ["drink", "food"] {
+        assert_eq!(cluster.get_text(2, id), Err(NotFound));
+    }
+}
+
+#[test]
+fn an_erased_import_does_not_hide_the_add_that_followed_the_erase() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    let erase = cluster.begin_erase();
+    cluster.complete_write(erase, 0).unwrap();
+    let add = cluster.begin_batch(vec![Operation::Add { memory: build_memory("coffee") }]);
+    let id = send_attempt(&mut cluster, add, 0).unwrap().receipts[0].id.clone();
+    let expected_text = cluster.get_text(0, &id);
+    let import = cluster.begin_import(&id, "tea");
+    assert_eq!(send_attempt(&mut cluster, import, 2).unwrap().import_outcomes, [Created]);
+    execute_operation(&mut cluster, 2, build_text_update(&id, "water"));
+    cluster.check_recovery();
+    assert!(expected_text.is_ok());
+    assert_eq!(cluster.get_text(2, &id), expected_text);
 }
 
 #[test]
