@@ -50,10 +50,11 @@ pub use read::{
     SearchResponse, TraceResponse, Watermark,
 };
 pub use recallstore_model::ImportOutcome;
+pub use recallstore_model::SplitPhase as ShardPhase;
 pub use record::MemoryRecord;
 pub use render::{MemoryRenderer, Scores};
 pub use serde_adapters::deserialize_optional_integer;
-pub use shards::{ShardDescription, ShardMember, ShardPhase, ShardsResponse};
+pub use shards::{ShardDescription, ShardMember, ShardsResponse};
 pub use status::{
     AuditResponse, Counters, IndexStatus, OkResponse, PeerState, PeerStatus, Progress,
     ReplicaState, StatusResponse,

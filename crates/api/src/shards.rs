@@ -35,16 +35,6 @@ pub struct ShardMember {
     pub url: String,
 }
 
-/// How far the split of a replica's shard has progressed. A shard without one is `complete`.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
-)]
-#[serde(rename_all = "snake_case")]
-pub enum ShardPhase {
-    #[default]
-    Complete,
-}
-
 impl ShardsResponse {
     /// Fails unless the shards assign each name to exactly one of them.
     pub fn to_map(&self) -> Result<ShardMap<ShardMember>, StoreError> {

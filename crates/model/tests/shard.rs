@@ -120,6 +120,7 @@ fn records_merge_in_any_order_and_a_removal_is_final() {
         region: "r1".to_owned(),
         url: url.to_owned(),
         peer_address: String::new(),
+        initial_shard_id: ShardId::ROOT,
     };
     let build_record = |members| ShardRecord::new(Shard::default(), members);
     let (first, second) = (build_member("r1-1", "old"), build_member("r1-2", "old"));

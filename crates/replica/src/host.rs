@@ -95,6 +95,8 @@ pub trait Host: Send + Sync {
     fn wake_worker(&self, worker: Worker);
     /// Signals that the watermark advanced, so a request refused as `behind_token` may now pass.
     fn notify_watermark(&self, watermark: &VersionVector);
+    /// Signals that the served or the stored shard of `Replica::load_shard_state` has changed.
+    fn notify_shard_change(&self) {}
     /// Calls each task once, on two threads if it can. Unlike the other methods, it waits for them.
     fn run_concurrently(&self, first: &mut dyn FnMut(), second: &mut (dyn FnMut() + Send));
 }

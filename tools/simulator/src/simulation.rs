@@ -23,7 +23,8 @@ pub type Event = Box<dyn FnOnce(&mut Simulation)>;
 
 pub fn build_member(region: &str, node: usize) -> Member {
     let name = format!("{region}{node}").parse().expect("a valid name");
-    Member { name, region: region.to_owned(), url: String::new(), peer_address: String::new() }
+    let (url, peer_address, initial_shard_id) = Default::default();
+    Member { name, region: region.to_owned(), url, peer_address, initial_shard_id }
 }
 
 pub struct Simulation {

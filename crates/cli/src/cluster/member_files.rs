@@ -30,12 +30,17 @@ pub(super) fn record_addition(
     shard_id: ShardId,
     member: &Member,
 ) -> Result<()> {
-    let Member { name, region, url, peer_address } = member;
+    let Member { name, region, url, peer_address, initial_shard_id } = member;
+    let initial_shard_id = (!initial_shard_id.is_root()).then(|| initial_shard_id.to_string());
     let fields =
         [("name", name.as_str()), ("region", region), ("url", url), ("peer_address", peer_address)];
+    let fields =
+        fields.into_iter().chain(initial_shard_id.as_deref().map(|id| ("initial_shard_id", id)));
     for replica in cluster.iter_replicas(shard_id) {
         if replica.config.members.iter().all(|listed| listed.name != *name) {
-            edit_members(&replica.config_path, |members| members.push(Table::from_iter(fields)))?;
+            edit_members(&replica.config_path, |members| {
+                members.push(Table::from_iter(fields.clone()))
+            })?;
         }
     }
     Ok(())

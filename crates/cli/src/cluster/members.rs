@@ -124,7 +124,8 @@ pub async fn run_add_member(arguments: AddMemberArguments) -> Result<()> {
     let existing = existing.map(|replica| replica.config.get_own_member()).transpose()?;
     let other_shards = map.records().iter().filter(|record| record.id != shard.id);
     let all_others = other_shards.flat_map(|record| &record.members).chain(&others);
-    let member = choose_address(&arguments, existing, all_others)?;
+    let initial_shard_id = existing.map_or(shard.id, |member| member.initial_shard_id);
+    let member = Member { initial_shard_id, ..choose_address(&arguments, existing, all_others)? };
     match existing {
         Some(existing) => ensure!(
             *existing == member,

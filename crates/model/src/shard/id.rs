@@ -42,6 +42,11 @@ impl ShardId {
         self.depth.checked_sub(1).map(|depth| self.truncate(depth))
     }
 
+    /// Returns the child that is `descendant` or its ancestor, or `None` if there is none.
+    pub fn find_child_toward(self, descendant: Self) -> Option<Self> {
+        self.is_ancestor_of(descendant).then(|| descendant.truncate(self.depth + 1))
+    }
+
     /// Returns the other child of this shard's parent.
     pub fn sibling(self) -> Option<Self> {
         self.parent()?.children()?.into_iter().find(|child| *child != self)

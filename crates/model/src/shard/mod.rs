@@ -5,6 +5,8 @@ mod layout;
 mod map;
 mod merge;
 mod range;
+mod split;
+mod split_plans;
 
 use std::fmt;
 
@@ -15,11 +17,13 @@ pub use layout::{
 pub use map::{ShardMap, ShardRecord};
 pub use range::ShardRange;
 use serde::{Deserialize, Serialize};
+pub use split::{SPLIT_ID_PREFIX, SplitPhase, SplitPlan, SplitRecord, SplitRequest};
+pub use split_plans::SplitPlans;
 
 use crate::{ErrorCode, SYSTEM_ASSISTANT, StoreError};
 
 /// A shard's id and its range, which never changes. The default is `s`, with all assistants.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Shard {
     pub id: ShardId,
     pub range: ShardRange,
@@ -40,6 +44,11 @@ impl Shard {
             describe_bound(is_first),
             describe_bound(is_last)
         )))
+    }
+
+    /// Whether `other` is this shard, or can result from its splits.
+    pub fn contains_shard(&self, other: &Self) -> bool {
+        self == other || self.id.is_ancestor_of(other.id) && self.range.contains_range(&other.range)
     }
 
     /// Whether the entries of `assistant` belong in this shard's log. Every shard has its own

@@ -9,7 +9,7 @@ use crate::{KeyScope, StoreError};
 
 /// The names from `start` up to but excluding `end`, in the order of their UTF-8 bytes. The
 /// default contains all names.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShardRange {
     pub start: String,
     pub end: Option<String>,

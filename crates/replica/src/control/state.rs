@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 
 use recallstore_model::{
     Entry, ErrorCode, KeyId, KeyRecord, LossRecord, LossTable, MemberRecord, Origin, ReplicaName,
-    SYSTEM_ASSISTANT, Sequence, StoreError,
+    SYSTEM_ASSISTANT, Sequence, SplitRecord, StoreError,
 };
 use recallstore_storage::{RowKey, StorageResult};
 
@@ -15,12 +15,13 @@ use crate::store::snapshot::Snapshot;
 /// Bounds the entries that are in memory while the state loads.
 const BATCH_ENTRY_COUNT: usize = 64;
 
-/// The API keys, the membership changes and the loss records. Each is a set that only grows, so
+/// The API keys, the membership changes, the splits and the loss records. Each is a set that only grows, so
 /// entries and states merge in any order, and no revocation or removal can be undone.
 #[derive(Clone, Default)]
 pub(crate) struct ControlState {
     pub keys: KeyTable,
     pub member_changes: imbl::OrdSet<MemberRecord>,
+    pub split_records: imbl::OrdSet<SplitRecord>,
     pub losses: LossTable,
     /// The entry of each member change, after the name of the changed member.
     pub member_change_entries: imbl::OrdSet<(ReplicaName, Origin, Sequence)>,
@@ -40,6 +41,7 @@ impl ControlState {
             self.member_change_entries.insert((name, entry.origin(), entry.sequence()));
             self.member_changes.insert(record);
         }
+        self.split_records.extend(SplitRecord::from_entry(entry));
         self.losses.apply_entry(entry);
         let event = KeyEvent { version: Some(entry.version()), date: entry.created_at() };
         // A corrupt id names no key, so even an unverified loss of a revocation can stand for it.
@@ -62,6 +64,7 @@ impl ControlState {
         self.is_loaded |= other.is_loaded;
         self.member_changes.extend(other.member_changes);
         self.member_change_entries.extend(other.member_change_entries);
+        self.split_records.extend(other.split_records);
         self.losses.merge_table(other.losses);
         self.keys.merge_table(other.keys);
     }
@@ -84,7 +87,7 @@ impl ControlState {
         result
     }
 
-    /// Returns the text of the key, member change or loss record whose entries have the id `entry_id`.
+    /// Returns the text of the key, member change, split or loss record whose entries have the id `entry_id`.
     pub fn find_entry_text(&self, entry_id: &str) -> Option<String> {
         if let Some(text) = self.losses.find_record_text(entry_id) {
             return Some(text.to_owned());
@@ -92,7 +95,8 @@ impl ControlState {
         if let Some(id) = KeyId::parse(entry_id) {
             return Some(self.keys.find_key(id)?.record.encode());
         }
-        let mut entries = self.member_changes.iter().map(MemberRecord::encode);
+        let changes = self.member_changes.iter().map(MemberRecord::encode);
+        let mut entries = changes.chain(self.split_records.iter().map(SplitRecord::encode));
         entries.find_map(|(id, text)| (id == entry_id).then_some(text))
     }
 

@@ -23,7 +23,10 @@ impl Isolation {
 
     /// Returns whether `is_isolated` has changed.
     pub fn update_state(&mut self, peers: &[Peer], now: Duration) -> bool {
-        if peers.iter().any(Peer::is_connected) {
+        // After an activation, two peers of its own child can acknowledge changes by themselves.
+        let ignores_sibling = peers.iter().filter(|peer| !peer.is_in_sibling).count() >= 2;
+        if peers.iter().any(|peer| peer.is_connected() && !(ignores_sibling && peer.is_in_sibling))
+        {
             self.last_contact_at = Some(now);
         }
         let is_isolated = peers.len() >= 2

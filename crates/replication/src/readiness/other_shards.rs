@@ -30,6 +30,6 @@ impl Replicator {
     }
 
     pub(super) fn needs_shard_exchange(&self) -> bool {
-        !self.catch_up.has_finished_shard_exchange && !self.membership.stored_shard.id.is_root()
+        !self.catch_up.has_finished_shard_exchange && !self.membership.split.served_id.is_root()
     }
 }

@@ -41,9 +41,11 @@ impl AddedMembers {
     }
 }
 
-fn compute_checksum(Member { name, region, url, peer_address }: &Member) -> String {
-    let fields = [name.as_str(), region.as_str(), url.as_str(), peer_address.as_str()];
-    format!("{:032x}", u128::from_le_bytes(hash_parts(&fields.map(str::as_bytes))))
+fn compute_checksum(member: &Member) -> String {
+    let Member { name, region, url, peer_address, initial_shard_id } = member;
+    let shard_id = (!initial_shard_id.is_root()).then(|| initial_shard_id.to_string());
+    let fields = [name.as_str(), region, url, peer_address].into_iter().chain(shard_id.as_deref());
+    format!("{:032x}", u128::from_le_bytes(hash_parts(&Vec::from_iter(fields.map(str::as_bytes)))))
 }
 
 /// Returns the members with which the replica starts: those of `[[members]]`, and the added ones.

@@ -128,5 +128,6 @@ pub fn build_member(name: ReplicaName, region: &str, host: &str, port: usize) ->
         region: region.to_owned(),
         url: format!("{scheme}://{host}:{port}"),
         peer_address: format!("{host}:{}", port + 1),
+        initial_shard_id: Default::default(),
     }
 }

@@ -15,6 +15,10 @@ pub enum LogMarker {
     Removed,
     /// A reverted process may have stored entries under sequences that it had used before.
     Diverged,
+    /// The log belongs to the shard `s`.
+    Unsplit,
+    /// A process has served from this log, although the log is older than a split of its shard.
+    MissedSplit,
 }
 
 impl LogMarker {
@@ -24,6 +28,8 @@ impl LogMarker {
             Self::Resyncing => "refilling",
             Self::Removed => "removed",
             Self::Diverged => "diverged",
+            Self::Unsplit => "unsplit",
+            Self::MissedSplit => "missed-split",
         }
     }
 }

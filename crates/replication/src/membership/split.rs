@@ -1,0 +1,277 @@
+//! Decides when a split may advance, and which members belong to this replica's shard
+//! (journal/shard-split.md).
+//!
+//! Both steps wait for a *barrier*: all members are ready, agree on each other's processes, and
+//! report the same [`SplitReport`]. Every member evaluates it, and a repeated step has no effect.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use recallstore_model::{
+    Member, ReplicaName, Shard, ShardId, SplitPlan, SplitPlans, VersionVector,
+};
+use serde::{Deserialize, Serialize};
+
+use super::removal::holds_all;
+use super::{AdmissionError, MemberHello};
+use crate::{ReplicaState, Replicator};
+
+/// The plan in force for the stored shard of a heartbeat's sender.
+///
+/// A sender of a proposal writes no other proposal. The durable vector of a sender of an activation
+/// has every write that it has committed or acknowledged for the whole parent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SplitReport {
+    plan_hash: u128,
+    is_activation: bool,
+}
+
+/// What the replica must do next for a split.
+#[derive(Debug)]
+pub enum SplitStep {
+    /// Write the activation of the plan.
+    Activate(SplitPlan),
+    /// Durably store the shard, and then call `Replicator::set_stored_shard`.
+    Detach(Shard),
+    /// Durably record that the log has missed a split, which has taken the replica out of service.
+    Stop,
+}
+
+#[derive(Default)]
+pub(crate) struct SplitState {
+    pub stored_shard: Shard,
+    /// The stored shard's id, or that of this replica's child after an activation.
+    pub served_id: ShardId,
+    /// It can be a descendant of the stored shard if the disk is older than the configuration.
+    configured_id: ShardId,
+    plans: Arc<SplitPlans>,
+    /// `None` without a plan, and while this replica blocks the barrier.
+    pub report: Option<SplitReport>,
+    cut: Option<Cut>,
+    /// This replica's shard according to the hello of a member that has detached.
+    assigned_shard: Option<Shard>,
+    /// The former members that belong to the other children of finished splits.
+    pub detached_names: BTreeSet<ReplicaName>,
+    /// The replicas that are no peers, but may have to be told their shard.
+    outside_members: BTreeMap<ReplicaName, Member>,
+    pub has_missed_split: bool,
+}
+
+/// The union of the members' vectors when each had reported the activation. It is fixed, so
+/// continuing writes cannot postpone the detach.
+struct Cut {
+    membership_digest: u64,
+    entries: VersionVector,
+}
+
+impl SplitState {
+    /// Whether the configuration names a split of which the log knows nothing.
+    pub fn is_behind_configuration(&self) -> bool {
+        self.served_id.is_ancestor_of(self.configured_id)
+    }
+
+    /// Returns the shard that `member` of the stored shard serves once it holds the same plans.
+    fn get_served_id(&self, member: &Member) -> ShardId {
+        let plan = self.plans.find_activation(self.stored_shard.id);
+        plan.map_or(self.stored_shard.id, |plan| plan.get_child_id(member))
+    }
+
+    /// Whether `member` belongs to the stored shard, but serves the other child.
+    pub fn is_in_sibling(&self, member: &Member) -> bool {
+        self.get_served_id(member) != self.served_id
+    }
+
+    /// Records `member` if it belongs to another child of a finished split, and returns whether so.
+    pub fn record_if_detached(&mut self, member: &Member) -> bool {
+        let stored_id = self.stored_shard.id;
+        let is_detached = !self.plans.locate_member(member, stored_id).is_related_to(stored_id);
+        if is_detached {
+            self.detached_names.insert(member.name);
+            self.outside_members.insert(member.name, member.clone());
+        }
+        is_detached
+    }
+}
+
+impl Replicator {
+    /// Call at the start with the id of the configuration's shard.
+    pub fn set_configured_shard_id(&mut self, id: ShardId) {
+        self.membership.split.configured_id = id;
+    }
+
+    /// Sets the shard whose members this replica links to. The default is `s`.
+    ///
+    /// It closes all links, because a peer that has not detached would pass the compacted ranges of
+    /// this replica's cleanup on to the sibling.
+    pub fn set_stored_shard(&mut self, shard: Shard) {
+        for link in self.list_links() {
+            self.close_link(link);
+        }
+        let split = &mut self.membership.split;
+        split.assigned_shard.take_if(|assigned| !shard.id.is_ancestor_of(assigned.id));
+        (split.stored_shard, split.report, split.cut) = (shard, None, None);
+        self.assign_members();
+    }
+
+    /// Applies the plans that the log holds. Every write that was checked against the shard of
+    /// earlier plans must have passed `handle_commit`, because the report promises that.
+    ///
+    /// While `has_corruption`, the barrier waits: the vector may overstate what the disk holds, and
+    /// the repair may need the other child's copies, or write entries that the other child needs.
+    pub fn apply_split_plans(&mut self, plans: &Arc<SplitPlans>, has_corruption: bool) {
+        if !Arc::ptr_eq(&self.membership.split.plans, plans) {
+            self.membership.split.plans = plans.clone();
+            self.assign_members();
+        }
+        let split = &mut self.membership.split;
+        let record = plans.find_record(split.stored_shard.id).filter(|_| !has_corruption);
+        let report = record.map(|record| SplitReport {
+            plan_hash: record.plan.compute_hash(),
+            is_activation: record.is_activation,
+        });
+        self.is_view_stale |= std::mem::replace(&mut split.report, report) != report;
+    }
+
+    /// Call periodically while the stored shard has a plan, and while `has_assigned_shard`.
+    pub fn poll_split_step(&mut self) -> Option<SplitStep> {
+        if let Some(assigned) = self.membership.split.assigned_shard.clone() {
+            return Some(self.follow_assignment(assigned));
+        }
+        let Some(membership_digest) = self.find_barrier_digest() else {
+            self.membership.split.cut = None;
+            return None;
+        };
+        let (split, members) = (&self.membership.split, Vec::from_iter(self.iter_members()));
+        let record = split.plans.find_record(split.stored_shard.id)?;
+        let plan = &record.plan;
+        // An activation cannot be undone, so only the second copies can delay the detach.
+        let allows_single_member_regions =
+            plan.allows_single_member_regions || record.is_activation;
+        plan.check_member_counts(members, allows_single_member_regions).ok()?;
+        if !record.is_activation {
+            return Some(SplitStep::Activate(plan.clone()));
+        }
+        let child = plan.find_child(split.served_id)?;
+        self.is_cut_replicated(membership_digest).then_some(SplitStep::Detach(child))
+    }
+
+    /// Whether a hello has named a descendant of the stored shard as this replica's shard.
+    pub fn has_assigned_shard(&self) -> bool {
+        self.membership.split.assigned_shard.is_some()
+    }
+
+    /// Call at the start if an earlier process has executed `SplitStep::Stop`.
+    pub fn record_missed_split(&mut self) {
+        self.membership.split.has_missed_split = true;
+        self.is_view_stale = true;
+    }
+
+    /// Whether `name` belongs to another child of a finished split.
+    pub fn is_detached(&self, name: ReplicaName) -> bool {
+        self.membership.split.detached_names.contains(&name)
+    }
+
+    /// Lists this replica and its peers, as far as they are unreachable or not ready.
+    pub fn list_unready_members(&self) -> Vec<ReplicaName> {
+        let is_ready = self.get_announced_state() == ReplicaState::Ready;
+        let peers = self.peers.iter().filter(|peer| !peer.is_ready());
+        peers
+            .map(|peer| peer.member.name)
+            .chain((!is_ready).then_some(self.origin.replica))
+            .collect()
+    }
+
+    /// Returns the shard that the splits which this replica has finished give `receiver`.
+    pub(super) fn find_receiver_shard(&self, receiver: ReplicaName) -> Option<Shard> {
+        let split = &self.membership.split;
+        // A removed replica keeps its data for a backup.
+        let member = (self.find_member(receiver).or(split.outside_members.get(&receiver)))
+            .filter(|_| !self.is_removed(receiver))?;
+        split.plans.find_child(split.plans.locate_member(member, split.stored_shard.id))
+    }
+
+    /// Fails unless the sender of `hello` has the same stored shard. A member that has finished
+    /// more splits tells this replica its shard, or its removal.
+    pub(super) fn check_peer_shard(&mut self, hello: &MemberHello) -> Result<(), AdmissionError> {
+        let (name, stored) = (hello.member.name, self.membership.split.stored_shard.clone());
+        if hello.shard == stored {
+            return Ok(());
+        }
+        let is_known = self.find_member(name).is_some() || self.is_detached(name);
+        if hello.shard.id.is_ancestor_of(stored.id) && hello.has_entries && !is_known {
+            // Its addition was lost, or has not arrived. The reply tells it its shard.
+            self.membership.split.outside_members.insert(name, hello.member.clone());
+        } else if stored.id.is_ancestor_of(hello.shard.id) && (is_known || hello.has_entries) {
+            if hello.is_receiver_removed {
+                self.record_entry_counts(&hello.entry_counts);
+                self.record_removal_report(name);
+                return Err(AdmissionError::RemovedByPeer(name));
+            }
+            let is_descendant = |shard: &&Shard| {
+                stored.id.is_ancestor_of(shard.id)
+                    && stored.range.contains_range(&shard.range)
+                    && shard.validate().is_ok()
+            };
+            if let Some(assigned) = hello.receiver_shard.as_ref().filter(is_descendant) {
+                self.withdraw_removal_report(name);
+                self.membership.split.assigned_shard.get_or_insert_with(|| assigned.clone());
+            }
+        }
+        let [found, expected] = [&hello.shard, &stored].map(Shard::to_string);
+        Err(AdmissionError::WrongShard { name, found, expected })
+    }
+
+    /// All members held the activation before the first one detached. So a replica that has served
+    /// without it has an old disk, and a cleanup could remove the last copies of its writes.
+    fn follow_assignment(&mut self, assigned: Shard) -> SplitStep {
+        // A corrupt membership hides the activation, but then the replica takes no writes.
+        let may_have_writes = self.has_caught_up() && !self.is_membership_corrupt()
+            || self.durable.find_origin(self.origin.incarnation).is_some();
+        let split = &self.membership.split;
+        if split.has_missed_split || may_have_writes && split.served_id != assigned.id {
+            self.record_missed_split();
+            return SplitStep::Stop;
+        }
+        SplitStep::Detach(assigned)
+    }
+
+    /// Returns the agreed membership digest if all members are ready and report the same plan.
+    fn find_barrier_digest(&self) -> Option<u64> {
+        let own = self.membership.split.report?;
+        let mut reports = self.peers.iter().map(|peer| peer.report()?.split);
+        let is_agreed =
+            reports.all(|report| report == Some(own)) && self.list_unready_members().is_empty();
+        self.find_agreed_digest().filter(|_| is_agreed)
+    }
+
+    /// Fixes the cut for `membership_digest`, and returns whether all members hold it.
+    fn is_cut_replicated(&mut self, membership_digest: u64) -> bool {
+        let mut vectors = self.peers.iter().map(|peer| &peer.durable).chain([&self.durable]);
+        let cut = &mut self.membership.split.cut;
+        cut.take_if(|cut| cut.membership_digest != membership_digest);
+        let cut = cut.get_or_insert_with(|| {
+            let mut entries = VersionVector::default();
+            entries.extend(vectors.clone().flat_map(VersionVector::iter));
+            Cut { membership_digest, entries }
+        });
+        vectors.all(|vector| holds_all(vector, &cut.entries))
+    }
+
+    /// Drops the peers of finished splits' other children, and marks those of an unfinished one's.
+    fn assign_members(&mut self) {
+        let split = &mut self.membership.split;
+        split.served_id = split.get_served_id(&self.membership.own);
+        split.detached_names.extend(split.plans.iter_detached_names(split.stored_shard.id));
+        let mut detached_names = Vec::new();
+        for peer in &mut self.peers {
+            peer.is_in_sibling = split.is_in_sibling(&peer.member);
+            detached_names
+                .extend(split.record_if_detached(&peer.member).then_some(peer.member.name));
+        }
+        for name in detached_names {
+            tracing::info!(member = %name, "detached from a member of another shard");
+            self.remove_peer(name);
+        }
+        self.is_view_stale = true;
+    }
+}
