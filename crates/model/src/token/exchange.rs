@@ -69,7 +69,8 @@ impl SentToken {
         key: &TokenKey,
         mut accept_descendant: impl FnMut(&Token) -> Result<bool, StoreError>,
     ) -> Result<Token, StoreError> {
-        let (mut merged, mut needs_placeholder_check) = (Token::default(), false);
+        let mut merged = Token { shard_id, ..Token::default() };
+        let mut needs_placeholder_check = false;
         for part in self.iter_parts() {
             let is_related = part.shard_id.is_related_to(shard_id);
             if part.is_placeholder() {
@@ -95,12 +96,22 @@ impl SentToken {
         Ok(merged)
     }
 
-    /// Returns the token of the response, in which `token` replaces the parts of `shard_id` and of
-    /// its ancestors. Each sibling on the path from an ancestor gets a copy of that ancestor's part.
+    /// Returns the token of the response, in which `token` replaces the parts of its shard and of
+    /// that shard's ancestors. Each sibling on the path from an ancestor gets a copy of its part.
     ///
-    /// The caller must read `shard_id` after it has computed `token`. If a split was activated in
-    /// between, `token` can name writes that only the child has.
-    pub fn encode_response(&self, token: &Token, shard_id: ShardId, key: &TokenKey) -> String {
+    /// `decoded_id` is the argument of `decode_token`. If a split was activated since, `token`
+    /// belongs to a child, and may lack that child's part.
+    pub fn encode_response(&self, token: &Token, decoded_id: ShardId, key: &TokenKey) -> String {
+        let shard_id = token.shard_id;
+        if shard_id != decoded_id {
+            let mut merged = token.clone();
+            let inherited = self
+                .iter_parts()
+                .filter(|part| part.shard_id == shard_id || part.shard_id.is_ancestor_of(shard_id));
+            (inherited.filter_map(|part| part.decode_token(key).ok()))
+                .for_each(|part| merged.merge_token(&part));
+            return self.encode_response(&merged, shard_id, key);
+        }
         let mut response = token.encode_part(shard_id, key);
         let mut others: Vec<(ShardId, Cow<'_, str>)> = Vec::new();
         for part in self.iter_parts().filter(|part| part.shard_id != shard_id) {

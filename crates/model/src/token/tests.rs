@@ -99,7 +99,8 @@ fn a_split_during_a_request_gives_the_sibling_only_the_earlier_writes() {
     let sent = build_sent_token(&build_part("s", 1, 5));
     let mut token = sent.decode_token(ShardId::ROOT, &KEY, |_| Ok(false)).unwrap();
     token.merge_token(&build_token(2, 6));
-    let response = sent.encode_response(&token, parse_id("s0"), &KEY);
+    token.shard_id = parse_id("s0");
+    let response = sent.encode_response(&token, ShardId::ROOT, &KEY);
     assert_eq!(list_origins(&decode_token(&response, "s0").unwrap()), [1, 2]);
     assert_eq!(list_origins(&decode_token(&response, "s1").unwrap()), [1]);
 }

@@ -12,13 +12,15 @@ use super::{Api, ApiResult};
 pub(super) struct RequestToken {
     api: &'static Api,
     sent: SentToken,
+    /// The served shard when the request arrived.
+    shard_id: ShardId,
 }
 
 impl RequestToken {
     pub fn new(api: &'static Api, headers: &Headers) -> Self {
         let mut sent = SentToken::new(api.replica.config().restored_at);
         headers.get_text(Header::Token).inspect(|parts| sent.add_parts(parts));
-        Self { api, sent }
+        Self { api, sent, shard_id: api.replica.get_served_shard_id() }
     }
 
     pub fn sent(&self) -> &SentToken {
@@ -48,7 +50,7 @@ impl RequestToken {
             )),
             holds_writes => Ok(holds_writes),
         };
-        self.sent.decode_token(self.get_shard_id(), &self.api.token_key, accept_descendant)
+        self.sent.decode_token(self.shard_id, &self.api.token_key, accept_descendant)
     }
 
     /// Returns the puts with an unknown outcome that have not expired by the time of `token`.
@@ -58,12 +60,12 @@ impl RequestToken {
 
     /// Returns the token of the response, given the session's new state in this shard.
     pub fn encode_response(&self, token: &Token) -> String {
-        self.sent.encode_response(token, self.get_shard_id(), &self.api.token_key)
+        self.sent.encode_response(token, self.shard_id, &self.api.token_key)
     }
 
     /// Returns the token for a request that got `invalid_token`. It covers the valid parts.
     pub fn encode_valid_parts(&self) -> String {
-        self.sent.encode_valid_parts(self.get_shard_id(), &self.api.token_key)
+        self.sent.encode_valid_parts(self.shard_id, &self.api.token_key)
     }
 
     pub fn build_read_fields(&self, context: &ReadContext, full_watermark: bool) -> ReadFields {
@@ -78,9 +80,5 @@ impl RequestToken {
             shard_watermarks: Default::default(),
             unreached_replicas: context.cluster.list_uncovered_members(&context.watermark),
         }
-    }
-
-    fn get_shard_id(&self) -> ShardId {
-        self.api.shards.own_shard_id()
     }
 }
