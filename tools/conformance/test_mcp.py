@@ -130,6 +130,20 @@ async def test_empty_strings_are_unset_arguments(cluster):
             assert (memory["text"], memory["metadata"]) == ("tea", {"note": ""})
 
 
+async def test_pages_of_long_memories_are_bounded_and_complete(cluster):
+    async with connect_client(cluster, "long") as client:
+        for id in "abcde":
+            await call_tool(client, "add_memory", text="tea " * 6000, id=id)
+        pages = [await call_tool(client, "list_memories", limit=10_000)]
+        while cursor := pages[-1]["next_cursor"]:
+            pages.append(await call_tool(client, "list_memories", limit=10_000, cursor=cursor))
+        ids = ["".join(memory["id"] for memory in page["memories"]) for page in pages]
+        assert ids == ["ed", "cb", "a"]
+        found = await call_tool(client, "search_memories", query="tea")
+        assert len(found["results"]) == 2
+        assert found["warnings"] == ["only the best 2 results fit in 65536 bytes"]
+
+
 async def test_session_continues_after_its_replica_is_killed(cluster):
     async with connect_client(cluster, "failover") as client:
         await call_tool(client, "add_memory", text="before")

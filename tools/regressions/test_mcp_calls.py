@@ -104,7 +104,7 @@ async def test_cancelled_write_is_not_sent_afterwards(tmp_path):
         assert [memory["id"] for memory in page["memories"]] == ["later"]
 
 
-async def test_result_of_over_16_mib_has_its_structured_content(tmp_path):
+async def test_each_page_of_over_16_mib_of_memories_has_its_structured_content(tmp_path):
     async with (
         run_cluster(tmp_path, replicas_per_region=2) as cluster,
         start_mcp_server(cluster) as host,
@@ -112,8 +112,13 @@ async def test_result_of_over_16_mib_has_its_structured_content(tmp_path):
         # JSON needs six bytes for each of these characters.
         operations = [{"op": "add", "text": "\x01" * 60_000, "embedding": None}] * 50
         await ApiClient(cluster).commit_batch(cluster.replicas[0], operations)
-        result = await host.call_tool("list_memories", limit=50)
-        assert len(result["structuredContent"].get("memories", ())) == 50
+        ids, cursor = [], ""
+        while cursor is not None:
+            page = (await host.call_tool("list_memories", limit=2, cursor=cursor))[
+                "structuredContent"
+            ]
+            ids, cursor = ids + [memory["id"] for memory in page["memories"]], page["next_cursor"]
+        assert len(set(ids)) == len(ids) == 50
 
 
 async def test_half_a_surrogate_pair_gets_an_error(tmp_path):

@@ -20,6 +20,13 @@ without_proxies = pytest.mark.parametrize("urls", ["direct"], indirect=True)
 
 
 def configure_nginx(directory, port, upstream_url, path="/", upstream_block=""):
+    location = f"location {path} {{ proxy_pass {upstream_url}; }}"
+    server_block = f"server {{ listen 127.0.0.1:{port}; {location} }}"
+    return write_nginx_config(directory, upstream_block + server_block)
+
+
+def write_nginx_config(directory, http_directives):
+    """Returns the command that runs nginx with that configuration."""
     modules = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
     temporary_paths = "".join(f"{module}_temp_path {module};" for module in modules)
     # Under root, the workers would otherwise run as a user that cannot access `directory`.
@@ -28,8 +35,8 @@ def configure_nginx(directory, port, upstream_url, path="/", upstream_block=""):
         daemon off; pid nginx.pid; error_log stderr; {user}
         events {{}}
         http {{
-            access_log off; {temporary_paths} {upstream_block}
-            server {{ listen 127.0.0.1:{port}; location {path} {{ proxy_pass {upstream_url}; }} }}
+            access_log off; {temporary_paths}
+            {http_directives}
         }}
     """)
     return ["nginx", "-p", directory, "-c", "nginx.conf"]

@@ -17,7 +17,7 @@ def test_each_python_snippet_finds_its_memory(path, cluster, monkeypatch, capsys
     snippets = re.findall(r"```python\n(.*?)```", text, re.DOTALL)
     assert snippets
     for snippet in snippets:
-        exec(snippet, {"embeddings": embeddings, "embed": embeddings.embed_query})
+        exec(snippet, {"embeddings": embeddings, "embed": embeddings.embed_documents})
         assert "tea" in capsys.readouterr().out
 
 

@@ -50,7 +50,7 @@ def test_missing_cluster_names_the_directory(tmp_path):
     [
         ({"urls": []}, "urls is empty"),
         ({"urls": "localhost:7400"}, "must have the form"),
-        ({"urls": URL + "/v1"}, "must have the form"),
+        ({"urls": URL + "/v1?query"}, "must have the form"),
         ({"urls": "http://replica.invalid"}, "unencrypted"),
         ({"urls": "https://user:secret@replica.invalid"}, "credentials"),
         ({"urls": {"eu": URL}, "region": "us"}, "must be one of"),

@@ -53,7 +53,7 @@ export class Call {
   readonly #transport: Transport;
   readonly #token: SessionToken;
   readonly #signal: AbortSignal | undefined;
-  readonly #requestId = crypto.randomUUID();
+  readonly requestId = crypto.randomUUID();
   #deadlineMs = 0;
 
   constructor(transport: Transport, token: SessionToken, signal: AbortSignal | undefined) {
@@ -88,7 +88,7 @@ export class Call {
     if (!(await semaphore.acquirePermit(timeoutMs, this.#signal))) {
       this.#signal?.throwIfAborted();
       const message = `maxConcurrency calls were in flight for ${timeoutMs} ms`;
-      throw new UnavailableError(message, UNAVAILABLE, this.#requestId);
+      throw new UnavailableError(message, UNAVAILABLE, this.requestId);
     }
     try {
       this.#deadlineMs = performance.now() + timeoutMs;
@@ -141,7 +141,7 @@ export class Call {
         continue;
       }
       const { sentParts, headers, body } = encodeRequest(request, parts, selection);
-      headers["X-Request-Id"] = this.#requestId;
+      headers["X-Request-Id"] = this.requestId;
       if (sample && write?.canChangeTime()) {
         if (requiredTime) this.#token.lastKeyTimeNs = BigInt(requiredTime);
         else headers["Recall-First-Attempt"] = "true";
@@ -204,18 +204,18 @@ export class Call {
       );
       const summary = `the outcome of the write is unknown: ${signal ? "it was aborted" : message}`;
       const options = signal && { cause: signal.reason };
-      return new UnknownOutcomeError(summary, code, this.#requestId, write.key, options);
+      return new UnknownOutcomeError(summary, code, this.requestId, write.key, options);
     }
     if (isTimeout) {
       if (signal) return signal.reason;
       const summary = `no replica served the request within ${this.#transport.timeoutMs} ms`;
-      return new UnavailableError(`${summary}: ${message}`, code, this.#requestId);
+      return new UnavailableError(`${summary}: ${message}`, code, this.requestId);
     }
     const errorClasses: Record<string, typeof RefusedError> = {
       precondition_failed: PreconditionFailedError,
       session_write_lost: SessionWriteLostError,
     };
-    return new (errorClasses[code] ?? RefusedError)(message, code, this.#requestId);
+    return new (errorClasses[code] ?? RefusedError)(message, code, this.requestId);
   }
 }
 

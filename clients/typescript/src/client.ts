@@ -1,4 +1,5 @@
 import { Call, type Request } from "./call.js";
+import { addEmbeddings, type Embeddable } from "./embedding.js";
 import {
   buildTarget,
   checkHeader,
@@ -28,13 +29,18 @@ export class Client {
   readonly #transport: Transport;
   readonly #token: SessionToken;
   readonly #durability: types.Durability | undefined;
+  readonly #embed: types.Embed | undefined;
 
   /** Creates a client without contacting a replica. */
   constructor(options: types.ClientOptions = {}) {
     if (typeof options !== "object" || Array.isArray(options)) {
       throw new TypeError("options must be an object, such as { urls, apiKey }");
     }
-    const { token, durability, ...settings } = options;
+    const { token, durability, embed, ...settings } = options;
+    if (embed !== undefined && typeof embed !== "function") {
+      throw new TypeError("embed must be a function from an array of texts to their embeddings");
+    }
+    this.#embed = embed;
     this.#transport = (options as InternalOptions)[SHARED_TRANSPORT] ?? new Transport(settings);
     this.#token = new SessionToken(token ?? "");
     this.#durability = durability;
@@ -47,8 +53,8 @@ export class Client {
 
   /** Returns a client that has its own `token`, and shares this one's settings and failover. */
   createSession(token = ""): Client {
-    const options = { token, durability: this.#durability, [SHARED_TRANSPORT]: this.#transport };
-    return new Client(options);
+    const options = { token, durability: this.#durability, embed: this.#embed };
+    return new Client({ ...options, [SHARED_TRANSPORT]: this.#transport } as InternalOptions);
   }
 
   /** Stores a memory under a generated id. */
@@ -57,7 +63,8 @@ export class Client {
     text: string,
     options: types.Content & types.WriteOptions = {},
   ): Promise<types.Receipt> {
-    const fields = { ...omitWriteOptions(options), text };
+    let fields = { ...omitWriteOptions(options), text };
+    if (this.#embed) fields = await this.#addEmbedding(fields, options.signal);
     return this.#sendWrite(buildRequest(assistant, "/memories", fields), options);
   }
 
@@ -73,7 +80,9 @@ export class Client {
       return this.#sendOperation(assistant, { ...content, op: "put", id, text }, options);
     }
     const target = buildTarget(`${MEMORY_ROUTE}/put`, { assistant, id });
-    const body = encodeBody(encodeFields({ ...content, text }));
+    let fields = { ...content, text };
+    if (this.#embed) fields = await this.#addEmbedding(fields, options.signal);
+    const body = encodeBody(encodeFields(fields));
     const headers = { "If-Match": checkHeader("ifMatch", ifMatch) };
     return this.#sendWrite({ target, assistant, body, headers }, options);
   }
@@ -158,7 +167,11 @@ export class Client {
     options: types.SearchOptions = {},
   ): Promise<types.SearchResponse> {
     const queryOptions = typeof query === "string" ? { text: query } : query;
-    const { signal, ...fields } = { ...options, ...queryOptions };
+    let { signal, ...fields } = { ...options, ...queryOptions };
+    if (this.#embed && fields.text !== undefined && fields.embedding === undefined) {
+      fields = { ...(await this.#addEmbedding(fields, signal)), text: undefined };
+      if (!fields.embedding) throw new TypeError("text must be a string that is not blank");
+    }
     return this.#sendRequest(buildScanRequest(scope, "/search", fields), signal);
   }
 
@@ -236,6 +249,13 @@ export class Client {
     }
   }
 
+  async #addEmbedding<T extends Embeddable>(
+    fields: T,
+    signal: AbortSignal | undefined,
+  ): Promise<T> {
+    return (await addEmbeddings([fields], this.#embed, signal))[0] as T;
+  }
+
   /** Sends a batch of one, because a proxy may repeat a PUT or DELETE and hide its commit. */
   async #sendOperation(
     assistant: string,
@@ -250,6 +270,7 @@ export class Client {
     operations: readonly types.BatchOperation[],
     options: types.WriteOptions,
   ): Promise<types.Receipt[]> {
+    if (this.#embed) operations = await addEmbeddings(operations, this.#embed, options.signal);
     const request = buildRequest(assistant, "/batch", { operations: operations.map(encodeFields) });
     request.putIds = operations.flatMap((each) => (each.op === "put" ? [each.id] : []));
     return (await this.#sendWrite<{ receipts: types.Receipt[] }>(request, options)).receipts;
@@ -266,7 +287,12 @@ export class Client {
   async #sendRequest<T>(request: Request, signal: AbortSignal | undefined): Promise<T> {
     const call = new Call(this.#transport, this.#token, signal);
     const { token, error, ...result }: Envelope = await call.sendRequest(request);
-    return (error ? null : result) as T;
+    if (error) return null as T;
+    const { receipts, memories, conflicts } = result as Record<string, object[] | undefined>;
+    for (const each of [result, ...(receipts ?? memories ?? conflicts ?? [])]) {
+      Object.defineProperty(each, "requestId", { value: call.requestId });
+    }
+    return result as T;
   }
 }
 

@@ -73,7 +73,7 @@ export class Transport {
     apiKey = readEnvironment("RECALLSTORE_API_KEY"),
     fetch,
     ...unknownOptions
-  }: Omit<ClientOptions, "token" | "durability">) {
+  }: Omit<ClientOptions, "token" | "durability" | "embed">) {
     rejectUnknownOptions(unknownOptions);
     for (const [name, value] of Object.entries({ timeoutMs, attemptTimeoutMs, maxConcurrency })) {
       if (typeof value !== "number" || !(value > 0 && value <= MAX_TIMER_MS)) {

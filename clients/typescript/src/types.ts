@@ -15,6 +15,12 @@ export type Scope = string | readonly string[] | { prefix: string };
 export type Durability = "replica" | "region";
 export type Fetch = (url: string, init: RequestInit) => Promise<Response>;
 
+/** Returns one embedding for each of `texts`. */
+export type Embed = (
+  texts: string[],
+  options: CallOptions,
+) => readonly Embedding[] | PromiseLike<readonly Embedding[]>;
+
 export type ClientOptions = Optional<{
   /** URLs of replicas or load balancers, nearest first. The default is `RECALLSTORE_URL`. */
   urls: string | readonly string[];
@@ -31,6 +37,8 @@ export type ClientOptions = Optional<{
   maxConcurrency: number;
   /** Replaces the global `fetch`. It must not repeat requests. */
   fetch: Fetch;
+  /** It is applied to the `text` of each write and search that has no `embedding`. */
+  embed: Embed;
 }>;
 
 export type CallOptions = Optional<{ signal: AbortSignal }>;
@@ -43,7 +51,7 @@ export type DeleteMatchingOptions = WriteOptions & Optional<{ dryRun: boolean }>
 
 export type Content = Optional<{
   metadata: JsonInput;
-  /** Without it, the replica hashes the words of the text. `null` stores no embedding. */
+  /** Without it and `embed`, the replica hashes the text's words. `null` stores no embedding. */
   embedding: Embedding | null;
   createdAt: Date | string;
   updatedAt: Date | string;
@@ -69,7 +77,7 @@ export type BatchOperation =
 export type SearchOptions = FilterOptions &
   GetOptions &
   Optional<{
-    /** Ranks by the cosine similarity of the built-in embeddings. */
+    /** Ranks by the cosine similarity of the embeddings of `embed`, or of the built-in ones. */
     text: string;
     /** Ranks by the cosine similarity of the client's embeddings. */
     embedding: Embedding;
@@ -87,12 +95,17 @@ export type ListOptions = FilterOptions &
   PageOptions &
   Optional<{ order: "id" | "newest"; limit: number }>;
 
+export interface Result {
+  /** Names the call in the replicas' logs. It is not enumerable. Search results lack their own. */
+  readonly requestId?: string;
+}
+
 export interface EntryId {
   origin: string;
   sequence: number;
 }
 
-export interface Memory extends EntryId {
+export interface Memory extends EntryId, Result {
   assistant: string;
   id: string;
   text: string;
@@ -114,7 +127,7 @@ export interface ScoredMemory extends Memory {
   bm25Score?: number;
 }
 
-export interface SearchResponse {
+export interface SearchResponse extends Result {
   /** Best first. */
   results: ScoredMemory[];
   /** The number of memories whose kind of embedding is not comparable with the query. */
@@ -126,7 +139,7 @@ export interface SearchResponse {
   unreachedReplicas?: string[];
 }
 
-export interface Receipt extends EntryId {
+export interface Receipt extends EntryId, Result {
   id: string;
   etag: string;
   /** Whether an earlier attempt made the write. */
@@ -135,14 +148,14 @@ export interface Receipt extends EntryId {
   superseded?: boolean;
 }
 
-export interface EraseReceipt extends EntryId {
+export interface EraseReceipt extends EntryId, Result {
   erasedCount: number;
   replayed?: boolean;
   /** Whether the erase can miss recent writes of unreachable replicas, and must be repeated. */
   clockBehind?: boolean;
 }
 
-export interface Deletion {
+export interface Deletion extends Result {
   deletedCount: number;
   hasMore: boolean;
   /** The members that were out of contact. Matches that only they hold remain. */
@@ -165,7 +178,7 @@ export interface Entry extends EntryId {
 
 export type ConflictingWrite = Pick<Entry, "origin" | "sequence" | "op" | "timestamp">;
 
-export interface Conflict {
+export interface Conflict extends Result {
   assistant: string;
   id: string;
   lost: ConflictingWrite;
@@ -182,7 +195,7 @@ export interface FieldSources {
   metadataKeys?: Record<string, EntryId>;
 }
 
-export interface Trace {
+export interface Trace extends Result {
   current: Entry;
   history: Entry[];
   heldBy: string[];

@@ -208,3 +208,43 @@ test("a refusal has its code, and the request id that the replica received", asy
   const misspelled = createClient().putMemory("ada", "id", "text", { ifmatch: "*" } as never);
   assert.match((await catchError(misspelled, RefusedError)).message, /ifmatch/);
 });
+
+test("embed is applied once to the texts that lack an embedding", async () => {
+  const calls: string[][] = [];
+  const embed = async (texts: string[]) => {
+    calls.push(texts);
+    const embedText = (text: string) =>
+      new Float32Array(384).fill(1, /tea|drink/.test(text) ? 383 : 0);
+    return texts.map(embedText);
+  };
+  const [client, assistant] = [createClient({ embed }).createSession(), generateName()];
+  const { id } = await client.addMemory(assistant, "film");
+  await client.putMemory(assistant, id, "green tea", { ifMatch: "*" });
+  await client.writeBatch(assistant, [
+    { op: "add", text: "film" },
+    { op: "put", id: "a", text: "black tea", embedding: null },
+    { op: "put", id: "b", text: " " },
+    { op: "update", id: "b", text: "book" },
+  ]);
+  const { results } = await client.searchMemories(assistant, "drink", { minScore: 0.9 });
+  await client.searchMemories(assistant, { keywords: "tea" });
+  assert.deepEqual(
+    results.map((memory) => memory.text),
+    ["green tea"],
+  );
+  assert.deepEqual(calls, [["film"], ["green tea"], ["film", "book"], ["drink"]]);
+
+  await catchError(createClient({ embed: () => [] }).addMemory(assistant, "x"), TypeError);
+  const controller = new AbortController();
+  const stalled = createClient({ embed: () => new Promise(() => {}) });
+  const call = stalled.addMemory(assistant, "x", { signal: controller.signal });
+  controller.abort(new RangeError());
+  await catchError(call, RangeError);
+  assert.equal(await client.countMemories(assistant), 4);
+});
+
+test("a result has the id of its request", async () => {
+  const { exchanges, fetch } = recordExchanges();
+  const { requestId } = await createClient({ fetch }).putMemory(generateName(), "a", "tea");
+  assert.equal(requestId, new Headers(exchanges.at(-1)?.init.headers).get("X-Request-Id"));
+});

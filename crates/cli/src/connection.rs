@@ -11,6 +11,7 @@ use crate::cluster::{DEFAULT_DIRECTORY, DIRECTORY_VARIABLE, LocalCluster, read_f
 
 /// Not an option, because other users of the machine can read a command line.
 const API_KEY_VARIABLE: &str = "RECALLSTORE_API_KEY";
+const BALANCER_PROBE_COUNT: usize = 8;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Common options")]
@@ -21,6 +22,11 @@ pub struct ClientArguments {
     /// Replica URLs in failover order. Outside the local cluster they need RECALLSTORE_API_KEY
     #[arg(long = "url", env = "RECALLSTORE_URL", value_name = "URL,...", value_delimiter = ',')]
     urls: Vec<String>,
+    /// A load balancer that also passes /replicas/HOST:PORT/ to each member. The command connects
+    /// to nothing else
+    #[arg(long = "balancer", env = "RECALLSTORE_BALANCER", value_name = "URL")]
+    #[arg(conflicts_with = "replica")]
+    balancer_url: Option<String>,
     /// Contact only this replica of the local cluster, such as r2-1
     #[arg(long, value_name = "NAME", conflicts_with = "urls")]
     replica: Option<String>,
@@ -52,9 +58,35 @@ impl ClientArguments {
         Ok(self.build_client(self.urls.clone(), adjust_options)?.resume_session(token))
     }
 
-    /// Whether `--url` or `--replica` replaces the members of the local cluster.
+    /// Whether an option replaces the members of the local cluster.
     pub fn selects_replicas(&self) -> bool {
-        self.replica.is_some() || self.urls.iter().any(|url| !url.is_empty())
+        self.replica.is_some() || self.has_urls() || self.get_balancer_url().is_some()
+    }
+
+    fn has_urls(&self) -> bool {
+        self.urls.iter().any(|url| !url.is_empty())
+    }
+
+    pub fn get_balancer_url(&self) -> Option<&String> {
+        self.balancer_url.as_ref().filter(|url| !url.is_empty())
+    }
+
+    /// Whether a selected URL is that of a load balancer. A command that addresses particular
+    /// replicas must then take their URLs from the shard map.
+    pub async fn selects_balancer(&self) -> Result<bool> {
+        if !self.has_urls() {
+            return Ok(self.get_balancer_url().is_some());
+        }
+        let [replica] = &self.create_client()?.list_replicas()[..] else { return Ok(false) };
+        // A tunnel also has a URL that no member has, but it always leads to the same replica.
+        let mut first_name = None;
+        for _ in 0..BALANCER_PROBE_COUNT {
+            let Ok(status) = replica.get_status().await else { break };
+            if *first_name.get_or_insert(status.name) != status.name {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub fn directory(&self) -> &Path {
@@ -81,6 +113,10 @@ impl ClientArguments {
     ) -> Result<Client> {
         let api_key = std::env::var(API_KEY_VARIABLE).ok().filter(|key| !key.is_empty());
         urls.retain(|url| !url.is_empty());
+        let balancer_url = self.get_balancer_url();
+        if urls.is_empty() {
+            urls.extend(balancer_url.cloned());
+        }
         let cluster = match LocalCluster::load(&self.directory) {
             Err(_) if api_key.is_some() && !urls.is_empty() => None,
             result => result?,
@@ -97,7 +133,7 @@ impl ClientArguments {
 
         // The admin key must never reach a URL that is not a member of its cluster.
         let is_member = |url: &str| cluster.as_ref().is_some_and(|local| local.has_url(url));
-        let foreign_url = urls.iter().find(|url| !is_member(url));
+        let foreign_url = balancer_url.into_iter().chain(&urls).find(|url| !is_member(url));
         let cluster = cluster.as_ref().filter(|_| foreign_url.is_none());
         let api_key = match (api_key, cluster) {
             (Some(api_key), _) => api_key,
@@ -114,6 +150,7 @@ impl ClientArguments {
             ca_certificates_pem: ca_certificate_file.map(read_file).transpose()?.map(Vec::from),
             ca_certificate_file: ca_certificate_file.map(Path::to_owned),
             timeout: self.timeout(),
+            balancer_url: balancer_url.cloned(),
             // A stopped cluster is reported within a second.
             max_round_count: 6,
             // A new process knows no replica's latency, and a person does not notice this delay.

@@ -48,8 +48,11 @@ impl ShardArguments {
     /// that `arguments` selects, or else all of its members.
     pub async fn connect_to_shards(&self, arguments: &ClientArguments) -> Result<Vec<ShardClient>> {
         let client = arguments.create_client()?;
-        // The URL of a cluster with one shard may be that of a proxy, which the map does not list.
-        if self.shard_ids.is_empty() && client.get_status().await?.shard_id.is_root() {
+        // The URL of a cluster with one shard may be that of a tunnel, which the map does not list.
+        if self.shard_ids.is_empty()
+            && client.get_status().await?.shard_id.is_root()
+            && !arguments.selects_balancer().await?
+        {
             return Ok(vec![ShardClient { id: ShardId::ROOT, client }]);
         }
         let selected = client.list_replicas();
@@ -82,10 +85,14 @@ impl ShardArguments {
 }
 
 impl ReplicaSelection {
-    /// Returns the replicas that `arguments` selects, unless an option names shards.
+    /// Returns the replicas that `arguments` selects, which are all if it selects a load balancer,
+    /// unless an option names shards.
     pub async fn list_replicas(&self, arguments: &ClientArguments) -> Result<Vec<ReplicaClient>> {
         let client = arguments.create_client()?;
-        if !self.all_shards && self.shards.shard_ids.is_empty() {
+        if !self.all_shards
+            && self.shards.shard_ids.is_empty()
+            && !arguments.selects_balancer().await?
+        {
             recallstore_server::reserve_file_descriptors();
             return Ok(client.list_replicas());
         }

@@ -56,6 +56,9 @@ pub struct ClientOptions {
     /// request straight to a member of its shard, so it must be able to reach the members' URLs.
     /// Without it, the configured replicas forward requests to the other shards.
     pub region: Option<String>,
+    /// A load balancer that passes `/replicas/HOST:PORT/` to the member with that address. With it,
+    /// the client connects to nothing else, whichever member a request is meant for.
+    pub balancer_url: Option<String>,
 }
 
 impl Default for ClientOptions {
@@ -71,6 +74,7 @@ impl Default for ClientOptions {
             avoidance_period: Duration::from_millis(200),
             is_http2_enabled: true,
             region: None,
+            balancer_url: None,
         }
     }
 }

@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar
 
 from recallstore._dispatch import Dispatcher
+from recallstore._embedding import Embed, EmbeddingPlan
 from recallstore._inputs import Durability
 from recallstore._session import Page, Session
 from recallstore._settings import FilePath, Urls, load_settings
@@ -35,6 +36,7 @@ class BaseClient(Generic[Transport]):
         durability: Durability = "replica",
         timeout: float = 10.0,
         max_concurrency: int = 32,
+        embed: Embed | None = None,
     ) -> None:
         """Creates a client without contacting a replica.
 
@@ -53,6 +55,8 @@ class BaseClient(Generic[Transport]):
                 `region`.
             timeout: Seconds for one request with all of its attempts.
             max_concurrency: The number of calls in flight. Others wait for up to `timeout`.
+            embed: Returns an embedding for each text of a list. It is applied to the `text` of each
+                write and search that has no `embedding`.
         """
         if not 0 < timeout < math.inf:
             raise ValueError(f"timeout is {timeout}, but must be positive and finite")
@@ -63,6 +67,7 @@ class BaseClient(Generic[Transport]):
         options = TransportOptions(settings.authority, max_concurrency, timeout)
         self._transport: Transport = self._transport_type(options)
         self._owns_transport = True
+        self._embed = embed
 
     @property
     def token(self) -> str:
@@ -82,6 +87,8 @@ def wrap_blocking_call(
 ) -> Callable[Concatenate["Client", P], T]:
     @functools.wraps(operation)
     def run_call(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        if self._embed is not None:
+            args, kwargs = EmbeddingPlan(operation, args, kwargs).run_blocking(self._embed)
         return self._transport.run_steps(operation(self._session, *args, **kwargs))
 
     return run_call
@@ -106,6 +113,8 @@ def wrap_async_call(
 ) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, T]]:
     @functools.wraps(operation)
     async def run_call(self: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        if self._embed is not None:
+            args, kwargs = await EmbeddingPlan(operation, args, kwargs).run_async(self._embed)
         return await self._transport.run_steps(operation(self._session, *args, **kwargs))
 
     return run_call

@@ -19,6 +19,7 @@ from recallstore._clock import ServerClock
 from recallstore._endpoint import UNAVAILABLE, Availability, Endpoint
 from recallstore._errors import (
     PreconditionFailedError,
+    RecallstoreError,
     RefusedError,
     UnavailableError,
     UnknownOutcomeError,
@@ -248,6 +249,7 @@ class Dispatch:
             return
         token_headers, body = request.encode_token()
         headers = [self._dispatcher.authorization, *request.headers, *token_headers]
+        headers.append((b"X-Request-Id", request.request_id.encode()))
         if request.write:
             headers += request.write.start_attempt(timestamp)
         if self._replicas.is_member(endpoint):
@@ -383,7 +385,12 @@ class Dispatch:
             self._failed.update(replicas.find_region(endpoint))
             self._is_last_round = not self._request.is_in_doubt()
 
-    def _build_exception(self) -> Exception:
+    def _build_exception(self) -> RecallstoreError:
+        exception = self._convert_error()
+        exception.request_id = self._request.request_id
+        return exception
+
+    def _convert_error(self) -> RecallstoreError:
         error = self._error
         if error is None:
             urls = ", ".join(attempt.address.url for attempt in self._pending)

@@ -2,6 +2,9 @@
 
 
 class RecallstoreError(Exception):
+    request_id: str | None = None
+    """Names the failed request in the replicas' logs. It is `None` if the call made none."""
+
     def __str__(self) -> str:
         # Subclasses keep all of their parameters in `args`, which makes them picklable.
         return str(self.args[0])

@@ -20,7 +20,7 @@ def build_host_header(address: Address) -> bytes:
 
 def encode_request(attempt: Attempt) -> bytes:
     lines = [
-        b"%b %b HTTP/1.1" % (attempt.method, attempt.target),
+        b"%b %b%b HTTP/1.1" % (attempt.method, attempt.address.path_prefix, attempt.target),
         build_host_header(attempt.address),
         *map(b": ".join, attempt.headers),
     ]

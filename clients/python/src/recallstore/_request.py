@@ -1,6 +1,7 @@
 """A request in the form that all of its attempts share, and the meaning of their results."""
 
 import contextlib
+import os
 from collections.abc import Sequence
 from typing import Any
 
@@ -60,6 +61,8 @@ class Request(msgspec.Struct):
     """The session's token at the start of the call, from which `sent_parts` are selected."""
     sent_parts: Parts = ()
     sends_all_parts: bool = False
+    request_id: str = msgspec.field(default_factory=lambda: os.urandom(8).hex())
+    """The `X-Request-Id` of all attempts."""
 
     def encode_token(self) -> tuple[Headers, bytes | None]:
         """Returns the headers for `sent_parts`, and the body, which can take those of a scan."""

@@ -9,7 +9,23 @@ import msgspec
 from msgspec import Struct, field
 
 
-class Memory(Struct, frozen=True, kw_only=True):
+class Result(Struct, frozen=True, dict=True):
+    @property
+    def request_id(self) -> str | None:
+        """Names the request that returned this in the replicas' logs. Comparisons ignore it."""
+        return self.__dict__.get("request_id")
+
+
+def attach_request_id(response: object, request_id: str) -> None:
+    """Sets the id on `response`, or on its items if the caller gets only those."""
+    results: list[Any] = [response] if isinstance(response, Result) else []
+    for name in () if results else ("receipts", "memories", "conflicts"):
+        results += getattr(response, name, ())
+    for result in results:
+        result.__dict__["request_id"] = request_id
+
+
+class Memory(Result, frozen=True, kw_only=True):
     assistant: str
     id: str
     text: str
@@ -34,7 +50,7 @@ class ScoredMemory(Memory, frozen=True, kw_only=True):
     bm25_score: float | None = None
 
 
-class SearchResponse(Struct, frozen=True):
+class SearchResponse(Result, frozen=True):
     results: list[ScoredMemory]
     """Best first."""
     skipped_count: int
@@ -47,7 +63,7 @@ class SearchResponse(Struct, frozen=True):
     """The watermark of each shard, if several answered."""
 
 
-class BaseReceipt(Struct, frozen=True, kw_only=True):
+class BaseReceipt(Result, frozen=True, kw_only=True):
     origin: str
     sequence: int
     replayed: bool = False
@@ -67,7 +83,7 @@ class Receipt(BaseReceipt, frozen=True, kw_only=True):
     """Whether the write arrived after a later one, and had no effect, wholly or in one field."""
 
 
-class Deletion(Struct, frozen=True):
+class Deletion(Result, frozen=True):
     deleted_count: int
     has_more: bool
     unreached_replicas: list[str] = field(default_factory=list)
@@ -112,7 +128,7 @@ class ConflictingWrite(EntryId, frozen=True):
     timestamp: str
 
 
-class Conflict(Struct, frozen=True):
+class Conflict(Result, frozen=True):
     assistant: str
     id: str
     lost: ConflictingWrite
@@ -123,7 +139,7 @@ class Conflict(Struct, frozen=True):
     """The lost top-level keys, unless `fields` has "metadata". `None` for a removed key."""
 
 
-class Trace(Struct, frozen=True):
+class Trace(Result, frozen=True):
     current: Entry
     history: list[Entry]
     held_by: list[str]

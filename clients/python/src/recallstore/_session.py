@@ -51,6 +51,7 @@ from recallstore._responses import (
     Receipt,
     SearchResponse,
     Trace,
+    attach_request_id,
 )
 from recallstore._retry import WriteAttempts, generate_key
 from recallstore._steps import Steps, T
@@ -101,7 +102,8 @@ class Session:
     ) -> Steps[Receipt]:
         """Stores a memory under a generated id.
 
-        Without `embedding`, the replica hashes the words of `text`. `None` stores no embedding.
+        Without `embedding` and the client's `embed`, the replica hashes the words of `text`. `None`
+        stores no embedding.
         """
         operation = Add(
             text,
@@ -463,9 +465,11 @@ class Session:
                 break  # A replica returns the invalid parts of other shards unmerged.
         request.response_type = response_type
         envelope, body = yield from self._send_with_token(request, parts, started_at)
-        if isinstance(envelope.decoded_response, response_type):
-            return envelope.decoded_response
-        return None if envelope.error else msgspec.json.decode(body, type=response_type)
+        response: T | None = envelope.decoded_response
+        if not isinstance(response, response_type):
+            response = None if envelope.error else msgspec.json.decode(body, type=response_type)
+        attach_request_id(response, request.request_id)
+        return response
 
     def _send_with_token(self, request: Request, parts: Parts, started_at: float) -> Steps[Answer]:
         request.token_parts = parts
@@ -482,6 +486,7 @@ class Session:
         self.token.merge_response(request.sent_parts, envelope.token.encode())
         if envelope.error and envelope.error.code == "session_write_lost":
             loss = SessionWriteLostError(envelope.error.message, envelope.error.code)
+            loss.request_id = request.request_id
             record_lost_write(loss)
             raise loss
         return envelope, body

@@ -2,6 +2,7 @@
 
 import ipaddress
 import os
+import re
 import tomllib
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
@@ -21,6 +22,7 @@ class Address(NamedTuple):
     scheme: bytes
     host: bytes
     port: int | None
+    path_prefix: bytes = b""
 
     def get_port(self) -> int:
         return self.port or (443 if self.scheme == b"https" else 80)
@@ -119,11 +121,14 @@ def parse_address(url: str) -> Address:
     url = url.rstrip("/")
     if "@" in parts.netloc:
         raise ValueError("a URL must not contain credentials; pass api_key instead")
-    if not parts.hostname or url not in (f"http://{parts.netloc}", f"https://{parts.netloc}"):
-        raise ValueError(f"URL {url!r} must have the form http[s]://HOST[:PORT]")
+    path = parts.path.rstrip("/")
+    forms = (f"http://{parts.netloc}{path}", f"https://{parts.netloc}{path}")
+    if not parts.hostname or url not in forms or not re.fullmatch("[!-~]*", path):
+        raise ValueError(f"URL {url!r} must have the form http[s]://HOST[:PORT][/PATH]")
     if parts.scheme == "http" and not is_loopback(parts.hostname):
         raise ValueError(f"URL {url!r} would send the API key unencrypted; use https")
-    return Address(url, parts.scheme.encode(), parts.hostname.encode("idna"), parts.port)
+    host = parts.hostname.encode("idna")
+    return Address(url, parts.scheme.encode(), host, parts.port, path.encode())
 
 
 def is_loopback(host: str) -> bool:

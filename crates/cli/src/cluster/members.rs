@@ -216,7 +216,10 @@ fn create_shard_client(
     };
     let replicas = client.list_replicas();
     let urls = replicas.iter().map(|replica| replica.url().to_owned()).filter(is_in_shard);
-    let urls: Vec<String> = urls.collect();
+    let mut urls: Vec<String> = urls.collect();
+    if urls.is_empty() && arguments.get_balancer_url().is_some() {
+        urls = shard.members.iter().map(|member| member.url.clone()).collect();
+    }
     ensure!(!urls.is_empty(), "--url or --replica must name a member of shard {}", shard.id);
     arguments.create_client_for(urls)
 }

@@ -11,6 +11,7 @@ use recallstore_model::ReplicaName;
 use serde_json::value::RawValue;
 
 use crate::connection::ClientArguments;
+use crate::embedding::EmbeddingArguments;
 use crate::output::{
     join_values, print_diagnostic, print_fields, print_json, print_line, print_table,
 };
@@ -48,10 +49,11 @@ pub struct GetArguments {
 pub struct SearchArguments {
     /// Name of the assistant
     assistant: String,
-    /// Words to find in the memories' texts. With --embedding or --text, the search is hybrid
+    /// Words to find in the memories' texts. With --embedding, --embedding-url or --text, the search
+    /// is hybrid
     #[arg(required_unless_present_any = ["embedding", "text"])]
     keywords: Option<String>,
-    /// Text to compare with the built-in embeddings
+    /// Text to compare by its built-in embedding, or by that of --embedding-url
     #[arg(long, conflicts_with = "embedding")]
     text: Option<String>,
     /// A JSON array or base64 of f32 values to compare with clients' embeddings
@@ -74,6 +76,8 @@ pub struct SearchArguments {
     prefix: bool,
     #[command(flatten)]
     client: ClientArguments,
+    #[command(flatten)]
+    model: EmbeddingArguments,
 }
 
 #[derive(Args)]
@@ -148,16 +152,21 @@ pub async fn run_search(arguments: SearchArguments) -> Result<()> {
     let SearchArguments {
         assistant,
         keywords,
-        text,
-        embedding,
+        mut text,
+        mut embedding,
         vector_weight,
         k,
         filter,
         min_score,
         prefix,
         client,
+        model,
     } = arguments;
     let session = client.create_session()?;
+    if let (None, Some(embedder)) = (&embedding, model.create_embedder(client.timeout())?) {
+        let query = text.take().or_else(|| keywords.clone()).unwrap_or_default();
+        embedding = embedder.embed_text(&query).await?;
+    }
     let mut request = SearchRequest {
         keywords,
         text,

@@ -1,4 +1,4 @@
-//! `add`, `update`, `delete` and `idempotency-key`.
+//! `add`, `put`, `update`, `delete` and `idempotency-key`.
 
 use std::io;
 
@@ -15,6 +15,7 @@ use serde_json::value::RawValue;
 
 use super::read::warn_about_unreached;
 use crate::connection::ClientArguments;
+use crate::embedding::EmbeddingArguments;
 use crate::output::{join_values, print_diagnostic, print_fields, print_json, print_line};
 use crate::partial_write::PartialWrite;
 use crate::values::{parse_embedding, parse_json};
@@ -46,15 +47,31 @@ impl WriteArguments {
 pub struct AddArguments {
     /// Name of the assistant; it needs no creation
     assistant: String,
-    /// Text of the memory, or - to read it from standard input
-    text: String,
     /// Create or replace the memory with this id, instead of generating an id
     #[arg(long)]
     id: Option<String>,
+    #[command(flatten)]
+    content: ContentArguments,
+}
+
+#[derive(Args)]
+pub struct PutArguments {
+    /// Name of the assistant; it needs no creation
+    assistant: String,
+    /// Id of the memory
+    id: String,
+    #[command(flatten)]
+    content: ContentArguments,
+}
+
+#[derive(Args)]
+struct ContentArguments {
+    /// Text of the memory, or - to read it from standard input
+    text: String,
     /// A JSON object that filters can test
     #[arg(long, value_name = "JSON", value_parser = parse_json)]
     metadata: Option<Box<RawValue>>,
-    /// A JSON array or base64 of f32 values, instead of the built-in embedding of the text
+    /// A JSON array or base64 of f32 values, instead of an embedding of the text
     #[arg(long, value_parser = parse_embedding)]
     embedding: Option<Embedding>,
     /// Store no embedding: the memory is found only by keywords
@@ -62,6 +79,8 @@ pub struct AddArguments {
     no_embedding: bool,
     #[command(flatten)]
     write: WriteArguments,
+    #[command(flatten)]
+    model: EmbeddingArguments,
 }
 
 #[derive(Args)]
@@ -89,6 +108,8 @@ pub struct UpdateArguments {
     if_match: Option<String>,
     #[command(flatten)]
     write: WriteArguments,
+    #[command(flatten)]
+    model: EmbeddingArguments,
 }
 
 #[derive(Args)]
@@ -114,14 +135,21 @@ pub struct DeleteArguments {
     write: WriteArguments,
 }
 
-pub async fn run_add(arguments: AddArguments) -> Result<()> {
-    let AddArguments { assistant, mut text, id, metadata, embedding, no_embedding, write } =
-        arguments;
+pub async fn run_put(PutArguments { assistant, id, content }: PutArguments) -> Result<()> {
+    run_add(AddArguments { assistant, id: Some(id), content }).await
+}
+
+pub async fn run_add(AddArguments { assistant, id, content }: AddArguments) -> Result<()> {
+    let ContentArguments { mut text, metadata, embedding, no_embedding, write, model } = content;
     let session = write.client.create_session()?;
     if text == "-" {
         text = io::read_to_string(io::stdin()).context("cannot read standard input")?;
     }
-    let embedding = if no_embedding { Some(None) } else { embedding.map(Some) };
+    let embedding = match (embedding, model.create_embedder(write.client.timeout())?) {
+        _ if no_embedding => Some(None),
+        (None, Some(embedder)) => Some(embedder.embed_text(&text).await?),
+        (embedding, _) => embedding.map(Some),
+    };
     let memory = MemoryBody { text, metadata, embedding, ..MemoryBody::default() };
     let result = match &id {
         Some(id) => session.put_memory(&assistant, id, &memory, write.to_options()).await,
@@ -140,7 +168,12 @@ pub async fn run_update(arguments: UpdateArguments) -> Result<()> {
         embedding,
         if_match,
         write,
+        model,
     } = arguments;
+    let embedding = match (embedding, &text, model.create_embedder(write.client.timeout())?) {
+        (None, Some(text), Some(embedder)) => Some(embedder.embed_text(text).await?),
+        (embedding, ..) => embedding.map(Some),
+    };
     let operation = BatchOperation {
         op: BatchOperationKind::Update,
         id: Some(id),
@@ -148,7 +181,7 @@ pub async fn run_update(arguments: UpdateArguments) -> Result<()> {
         text,
         metadata,
         metadata_patch,
-        embedding: embedding.map(Some),
+        embedding,
         ..BatchOperation::default()
     };
     let (session, batch) =

@@ -1,8 +1,12 @@
 //! `import`: one thread reads, a pool parses, and this thread assigns ids and schedules batches.
 
 pub mod disk_map;
+mod embeddings;
+mod escapes;
 mod history;
 mod ids;
+mod mapping;
+mod misreads;
 mod parser;
 mod reader;
 mod scheduler;
@@ -24,12 +28,18 @@ use recallstore_client::{Error, ErrorCode, Session};
 use serde_json::json;
 use tokio::task::{JoinSet, spawn_blocking};
 
+use self::embeddings::LineEmbedder;
+use self::escapes::Escapes;
 use self::history::{History, SkippedLine};
 use self::ids::IdGenerator;
-use self::parser::{Line, parse_chunk};
+use self::mapping::Mapping;
+use self::misreads::MisreadDetector;
+use self::parser::{Line, Parser};
+use self::reader::{Chunk, Input, RecordUnit};
 use self::scheduler::{Batch, Scheduler};
 use self::writer::BatchWriter;
 use crate::connection::ClientArguments;
+use crate::embedding::EmbeddingArguments;
 use crate::output::{print_diagnostic, print_fields, print_json};
 use crate::partial_write::PartialWrite;
 use crate::transfer::{TransferArguments, count_worker_threads, create_progress_bar};
@@ -40,8 +50,8 @@ const TEMPORARY_FILE_ERROR: &str = "cannot use a temporary file in TMPDIR";
 
 #[derive(clap::Args)]
 pub struct ImportArguments {
-    /// JSON Lines with assistant and text, and optionally id, metadata, embedding, created_at and
-    /// updated_at; or - to read standard input
+    /// JSON Lines or a JSON array of records with assistant and text, and optionally id, metadata,
+    /// embedding, created_at and updated_at; or - to read standard input
     file: PathBuf,
     /// Report every invalid line and import the others, instead of stopping at the first
     #[arg(long)]
@@ -49,6 +59,13 @@ pub struct ImportArguments {
     /// Also replace memories that differ from their line, and restore deleted and erased ones
     #[arg(long)]
     overwrite: bool,
+    /// How backslashes are written. It is needed only if the file is ambiguous
+    #[arg(long, value_name = "FORMAT")]
+    escapes: Option<Escapes>,
+    #[command(flatten)]
+    mapping: Mapping,
+    #[command(flatten)]
+    model: EmbeddingArguments,
     #[command(flatten)]
     transfer: TransferArguments,
 }
@@ -57,19 +74,31 @@ pub struct ImportArguments {
 type ParsedChunk = (usize, Vec<Result<Line>>);
 
 pub async fn run_import(arguments: ImportArguments) -> Result<()> {
-    let ImportArguments { file, skip_invalid, overwrite, transfer } = arguments;
+    let ImportArguments { file, skip_invalid, overwrite, escapes, mapping, model, transfer } =
+        arguments;
+    mapping.check_options()?;
     let (input, total_bytes) =
         open_input(&file).with_context(|| format!("cannot open {}", file.display()))?;
     let (session, status) = transfer.connect_to_cluster().await?;
     let dimension = status.dimension;
-    let parse_in_pool = |chunk: Result<reader::Chunk>| async move {
-        let chunk = chunk?;
-        Ok(spawn_blocking(move || (chunk.bytes.len(), parse_chunk(&chunk, dimension))).await?)
+    let input = Input::open(input).with_context(|| format!("cannot read {}", file.display()))?;
+    let unit = input.unit;
+    let embedder = match model.create_embedder(transfer.client.timeout())? {
+        Some(embedder) => Some(Arc::new(LineEmbedder::connect(embedder, dimension, unit).await?)),
+        None => None,
     };
-    let chunks = reader::read_chunks(input).map(parse_in_pool).buffered(2 * count_worker_threads());
+    let parser = Arc::new(Parser { dimension, unit, mapping, escapes });
+    // Each chunk has a task, so that its requests progress while the scheduler is full.
+    let start_chunk = |chunk| {
+        let task = tokio::spawn(prepare_chunk(chunk, parser.clone(), embedder.clone()));
+        async { task.await? }
+    };
+    let chunks = input.read_chunks().map(start_chunk).buffered(2 * count_worker_threads());
     let mut importer = Importer {
         scheduler: Scheduler::new(dimension),
         ids: IdGenerator::default(),
+        misreads: MisreadDetector::default(),
+        unit,
         progress: create_progress_bar(total_bytes),
         skip_invalid,
         line_count: 0,
@@ -83,11 +112,14 @@ pub async fn run_import(arguments: ImportArguments) -> Result<()> {
         overwrite,
         skip_invalid,
         invalid_count: 0.into(),
+        unit,
+        has_computed_embeddings: embedder.is_some(),
     });
     let result = importer.import_chunks(&writer, chunks).await;
-    let Importer { line_count, invalid_count, last_assistant, progress, .. } = importer;
+    let Importer { line_count, invalid_count, last_assistant, progress, misreads, .. } = importer;
     progress.finish_and_clear();
-    let skipped_count = report_skipped_lines(&mut *writer.history.lock().await)?;
+    misreads.print_warnings(unit);
+    let skipped_count = report_skipped_lines(&mut *writer.history.lock().await, unit)?;
     let refused_count = writer.invalid_count.load(Ordering::Relaxed);
     let invalid_count = invalid_count + refused_count;
     let imported_count = line_count.saturating_sub(skipped_count + refused_count);
@@ -125,8 +157,22 @@ pub async fn run_import(arguments: ImportArguments) -> Result<()> {
     Ok(())
 }
 
+async fn prepare_chunk(
+    chunk: Result<Chunk>,
+    parser: Arc<Parser>,
+    embedder: Option<Arc<LineEmbedder>>,
+) -> Result<ParsedChunk> {
+    let chunk = chunk?;
+    let byte_count = chunk.bytes.len();
+    let mut lines = spawn_blocking(move || parser.parse_chunk(&chunk)).await?;
+    if let Some(embedder) = embedder {
+        embedder.embed_lines(&mut lines).await?;
+    }
+    Ok((byte_count, lines))
+}
+
 /// Prints each line that was not stored, and returns their number.
-fn report_skipped_lines(history: &mut History) -> Result<usize> {
+fn report_skipped_lines(history: &mut History, unit: RecordUnit) -> Result<usize> {
     let mut skipped_count = 0;
     let report_line = |SkippedLine { number, assistant, id, outcome }| {
         let cause = match outcome {
@@ -135,7 +181,7 @@ fn report_skipped_lines(history: &mut History) -> Result<usize> {
             _ => "has a different stored version",
         };
         print_diagnostic(&format!(
-            "line {number}: memory {id:?} of assistant {assistant:?} {cause}"
+            "{unit} {number}: memory {id:?} of assistant {assistant:?} {cause}"
         ));
         skipped_count += 1;
     };
@@ -173,6 +219,8 @@ fn open_input(path: &Path) -> io::Result<(Box<dyn Read + Send>, Option<u64>)> {
 struct Importer {
     scheduler: Scheduler,
     ids: IdGenerator,
+    misreads: MisreadDetector,
+    unit: RecordUnit,
     progress: ProgressBar,
     skip_invalid: bool,
     /// The valid lines whose batches have finished.
@@ -219,8 +267,9 @@ impl Importer {
 
     fn queue_chunk(&mut self, (byte_count, lines): ParsedChunk) -> Result<()> {
         for line in lines {
-            match line {
-                Ok(Line { number, mut record, content_hash }) => {
+            let check_line = |line| self.misreads.check_line(&line, self.unit).map(|()| line);
+            match line.and_then(check_line) {
+                Ok(Line { number, mut record, content_hash, .. }) => {
                     if let Some(content_hash) = content_hash {
                         let id = self.ids.generate_id(content_hash);
                         record.id = Some(id.context(TEMPORARY_FILE_ERROR)?);
@@ -245,7 +294,8 @@ async fn write_batch(writer: Arc<BatchWriter>, mut batch: Batch) -> Result<(Batc
     let Batch { assistant, line_numbers, .. } = &batch;
     let start = Instant::now();
     writer.write_lines(assistant, line_numbers, memories).await.with_context(|| {
-        format!("cannot write the batch of assistant {assistant:?} from line {}", line_numbers[0])
+        let (unit, number) = (writer.unit, line_numbers[0]);
+        format!("cannot write the batch of assistant {assistant:?} from {unit} {number}")
     })?;
     Ok((batch, start.elapsed()))
 }

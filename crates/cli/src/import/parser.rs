@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use recallstore_client::api::{MemoryRecord, parse_object};
 use recallstore_model::limits::{
     MAX_METADATA_BYTES, MAX_TEXT_BYTES, check_assistant, check_embedding, check_range,
@@ -11,13 +11,16 @@ use recallstore_model::limits::{
 };
 use recallstore_model::metadata::validate_merged_metadata;
 use recallstore_model::{StoreError, hash_parts};
+use serde::de::IgnoredAny;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use super::reader::{Chunk, MAX_LINE_BYTES};
+use super::escapes::{Backslashes, Escapes, classify_backslashes, decode_copy_text};
+use super::mapping::Mapping;
+use super::reader::{BYTE_ORDER_MARK, Chunk, MAX_LINE_BYTES, RecordUnit};
 
-/// It can start any line, because files are often concatenated.
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+pub const DOUBLED_BACKSLASHES: &str = "all of its backslashes are doubled, as PostgreSQL's COPY \
+    writes them; pass --escapes postgres-copy if that wrote the file, and otherwise --escapes json";
 
 pub type ContentHash = [u8; 16];
 
@@ -26,35 +29,104 @@ pub struct Line {
     pub record: MemoryRecord,
     /// Present if the record has no id.
     pub content_hash: Option<ContentHash>,
+    pub backslashes: Backslashes,
+    /// Whether the record needed a conversion, or has the spacing of PostgreSQL's functions.
+    pub is_foreign: bool,
 }
 
-/// Returns one result for each line that is not blank.
-pub fn parse_chunk(chunk: &Chunk, dimension: usize) -> Vec<Result<Line>> {
-    if chunk.is_oversized {
-        return vec![Err(anyhow!(
-            "line {} has more than {MAX_LINE_BYTES} bytes; each line must be one JSON object and \
-             end with LF or CRLF",
-            chunk.first_line_number
-        ))];
+pub struct Parser {
+    pub dimension: usize,
+    pub unit: RecordUnit,
+    pub mapping: Mapping,
+    pub escapes: Option<Escapes>,
+}
+
+impl Parser {
+    /// Returns one result for each line that is not blank.
+    pub fn parse_chunk(&self, chunk: &Chunk) -> Vec<Result<Line>> {
+        if chunk.is_oversized {
+            return vec![Err(anyhow!(
+                "line {} has more than {MAX_LINE_BYTES} bytes; each line must be one JSON object and \
+                 end with LF or CRLF",
+                chunk.first_line_number
+            ))];
+        }
+        let ends = memchr::memchr_iter(b'\n', &chunk.bytes).chain([chunk.bytes.len()]);
+        let (mut lines, mut start) = (Vec::new(), 0);
+        for (number, end) in (chunk.first_line_number..).zip(ends) {
+            let bytes = &chunk.bytes[start..end];
+            let bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii_end();
+            start = end + 1;
+            if !bytes.is_empty() {
+                lines.push(self.parse_line(number, bytes).map_err(|error| {
+                    let cause = error.to_string().replace(" at line 1 column ", " at column ");
+                    anyhow!("{} {number}: {cause}", self.unit)
+                }));
+            }
+        }
+        lines
     }
-    let ends = memchr::memchr_iter(b'\n', &chunk.bytes).chain([chunk.bytes.len()]);
-    let (mut lines, mut start) = (Vec::new(), 0);
-    for (number, end) in (chunk.first_line_number..).zip(ends) {
-        let bytes = &chunk.bytes[start..end];
-        let bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii_end();
-        start = end + 1;
-        if !bytes.is_empty() {
-            lines.push(parse_line(number, bytes, dimension).map_err(|error| {
-                let cause = error.message.replace(" at line 1 column ", " at column ");
-                anyhow!("line {number}: {cause}")
-            }));
+
+    fn parse_line(&self, number: u64, bytes: &[u8]) -> Result<Line> {
+        let (json, backslashes) = match self.escapes {
+            None => (bytes.into(), classify_backslashes(bytes)),
+            Some(Escapes::Json) => (bytes.into(), Backslashes::Json),
+            Some(Escapes::PostgresCopy) => {
+                let message = "it has a single backslash, so --escapes postgres-copy is wrong";
+                (decode_copy_text(bytes).context(message)?, Backslashes::Json)
+            }
+        };
+        let (mut record, is_converted) = match self.parse_record(&json) {
+            Err(error) if backslashes == Backslashes::Doubled => {
+                ensure!(serde_json::from_slice::<IgnoredAny>(&json).is_ok(), DOUBLED_BACKSLASHES);
+                return Err(error);
+            }
+            result => result?,
+        };
+        check_record(&mut record, self.dimension)?;
+        // `json_build_object` puts a space before each colon.
+        let first_key_end = json.split(|byte| *byte == b':').next().unwrap_or_default();
+        let is_foreign = is_converted || first_key_end.ends_with(b" ");
+        let content_hash = record.id.is_none().then(|| hash_content(&record));
+        Ok(Line { number, record, content_hash, backslashes, is_foreign })
+    }
+
+    /// Also returns whether the record needed a conversion.
+    fn parse_record(&self, json: &[u8]) -> Result<(MemoryRecord, bool)> {
+        let parse_memory = |json| parse_object::<MemoryRecord>("record", json);
+        let native_error = match self.mapping.is_empty().then(|| parse_memory(json)) {
+            Some(Ok(record)) => return Ok((record, false)),
+            Some(Err(error)) => Some(error.message),
+            None => None,
+        };
+        let fields = match serde_json::from_slice(json) {
+            Ok(fields) => fields,
+            Err(error) => bail!(parse_memory(json).err().map_or(error.to_string(), |e| e.message)),
+        };
+        let converted =
+            self.mapping.convert_record(fields).map_err(|error| match &native_error {
+                Some(message) => anyhow!("{message}; {error}"),
+                None => error,
+            })?;
+        match (parse_memory(converted.as_bytes()), native_error) {
+            // The conversion keeps only the last of equal keys.
+            (_, Some(message)) if message.contains("duplicate field") => bail!(message),
+            (Ok(record), _) => Ok((record, true)),
+            (Err(error), native_error) => {
+                let remove_position = |message: &str| {
+                    message.rsplit_once(" at line ").map_or(message, |(cause, _)| cause).to_owned()
+                };
+                // Only the native error has a position in the user's line.
+                let cause = remove_position(&error.message);
+                bail!(
+                    native_error.filter(|native| remove_position(native) == cause).unwrap_or(cause)
+                )
+            }
         }
     }
-    lines
 }
 
-fn parse_line(number: u64, bytes: &[u8], dimension: usize) -> Result<Line, StoreError> {
-    let mut record: MemoryRecord = parse_object("record", bytes)?;
+fn check_record(record: &mut MemoryRecord, dimension: usize) -> Result<(), StoreError> {
     check_assistant(&record.assistant)?;
     record.id.as_deref().map_or(Ok(()), check_written_id)?;
     check_range("text length in bytes", record.text.len(), 0, MAX_TEXT_BYTES)?;
@@ -69,8 +141,7 @@ fn parse_line(number: u64, bytes: &[u8], dimension: usize) -> Result<Line, Store
         // The scheduler's memory limit does not count spare capacity.
         embedding.0.shrink_to_fit();
     }
-    let content_hash = record.id.is_none().then(|| hash_content(&record));
-    Ok(Line { number, record, content_hash })
+    Ok(())
 }
 
 /// Replaces each `\uXXXX` from U+007F on with its character. An export adds such escapes, with

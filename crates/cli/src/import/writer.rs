@@ -14,7 +14,9 @@ use recallstore_vector::embed_text;
 use tokio::sync::Mutex;
 
 use super::TEMPORARY_FILE_ERROR;
+use super::embeddings::differ_only_by_noise;
 use super::history::{DeferredLine, History, LineVersion, SkippedLine, VersionHash};
+use super::reader::RecordUnit;
 use crate::output::print_diagnostic;
 
 /// Concurrent replacements of one batch. Each needs a socket.
@@ -29,6 +31,9 @@ pub struct BatchWriter {
     pub skip_invalid: bool,
     /// The lines that a replica has refused, and that `skip_invalid` has skipped.
     pub invalid_count: AtomicUsize,
+    pub unit: RecordUnit,
+    /// Whether an endpoint embeds the lines, so that each run gives slightly different values.
+    pub has_computed_embeddings: bool,
 }
 
 /// A line that differs from the stored version of its id.
@@ -126,7 +131,7 @@ impl BatchWriter {
     ) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             if let [number] = line_numbers {
-                let error = error.context(format!("line {number}"));
+                let error = error.context(format!("{} {number}", self.unit));
                 if !self.skip_invalid {
                     return Err(error);
                 }
@@ -159,7 +164,7 @@ impl BatchWriter {
         let line = DifferentLine { number, memory, replaceable: Some(replaceable) };
         let result = self.replace_or_skip(&assistant, line).await;
         result.with_context(|| {
-            format!("line {number}: cannot write a memory of assistant {assistant:?}")
+            format!("{} {number}: cannot write a memory of assistant {assistant:?}", self.unit)
         })
     }
 
@@ -181,9 +186,18 @@ impl BatchWriter {
     /// but comes from a put or update.
     async fn replace_or_skip(&self, assistant: &str, line: DifferentLine) -> Result<()> {
         let (id, mut outcome) = (line.memory.id.clone(), ImportOutcome::Different);
-        if let Some(replaceable) = line.replaceable
-            && let Some(stored) = self.session.get_memory_with_embedding(assistant, &id).await?
+        let stored = if line.replaceable.is_some() || self.has_computed_embeddings {
+            self.session.get_memory_with_embedding(assistant, &id).await?
+        } else {
+            None
+        };
+        if self.has_computed_embeddings
+            && line.replaceable.is_none()
+            && stored.as_ref().is_some_and(|stored| is_same_but_noise(&stored.memory, &line.memory))
         {
+            return Ok(());
+        }
+        if let Some((replaceable, stored)) = line.replaceable.zip(stored) {
             let replaces = has_version(&stored.memory, replaceable).then_some(stored.memory.etag);
             let memory = ImportedMemory { replaces, ..line.memory };
             let request = ImportRequest { memories: vec![memory], overwrite: false };
@@ -201,6 +215,18 @@ impl BatchWriter {
 /// Whether a line without an embedding would have replaced a memory that has a client embedding.
 fn is_embedding_mismatch(error: &anyhow::Error) -> bool {
     error.downcast_ref().and_then(Error::refusal_code) == Some(ErrorCode::EmbeddingMismatch)
+}
+
+fn is_same_but_noise(stored: &Memory<'_>, line: &ImportedMemory) -> bool {
+    let line_metadata = line.metadata.as_ref().map_or("{}", |json| json.get());
+    let (Some(Some(stored_values)), Some(Some(Embedding(values)))) =
+        (&stored.embedding, &line.embedding)
+    else {
+        return false;
+    };
+    stored.text == line.text
+        && normalize_metadata(stored.metadata.get()) == normalize_metadata(line_metadata)
+        && differ_only_by_noise(stored_values, values)
 }
 
 fn hash_line(memory: &ImportedMemory) -> VersionHash {

@@ -7,14 +7,15 @@ mod transport;
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use recallstore_client::api::{
-    BatchOperation, BatchOperationKind, BatchRequest, CountRequest, ListOrder, ListRequest, Memory,
-    MemoryBody, ReadFields, Receipt, SearchRequest, deserialize_optional_integer,
+    BatchOperation, BatchOperationKind, BatchRequest, CountRequest, Embedding, ListOrder,
+    ListRequest, Memory, MemoryBody, ReadFields, Receipt, SearchRequest,
+    deserialize_optional_integer,
 };
 use recallstore_client::{Error, Session, WriteOptions};
 use recallstore_model::limits::{MAX_K, MAX_LIST_LIMIT, check_assistant};
-use rmcp::handler::server::tool::ToolCallContext;
+use rmcp::handler::server::tool::{ToolCallContext, ToolRouter};
 use rmcp::handler::server::wrapper::Parameters;
 use rmcp::model::{
     CallToolRequestParams, CallToolResponse, CallToolResult, ContentBlock, InitializeRequestParams,
@@ -28,24 +29,49 @@ use tokio::sync::Mutex;
 
 use self::json::{Json, JsonObject};
 use crate::connection::ClientArguments;
+use crate::embedding::{Embedder, EmbeddingArguments};
+use crate::values::parse_score;
 
 /// Smaller than the API's default, because a page goes into a model's context.
 const DEFAULT_PAGE_LIMIT: usize = 20;
+/// About 20,000 tokens. Hosts refuse or cut larger results.
+const MAX_PAGE_BYTES: usize = 64 << 10;
 const PIPE_BUFFER_BYTES: usize = 64 << 10;
+const HYBRID_SEARCH_DESCRIPTION: &str =
+    "Find the memories that are closest to a query in meaning and in words, best first.";
 
 #[derive(clap::Args)]
 pub struct McpArguments {
     /// The assistant whose memories are served. The tools can reach no other
     #[arg(long, value_name = "NAME")]
     assistant: String,
+    /// Share of the vector score in a search with --embedding-url, from 0 to 1 [default: 0.3]
+    #[arg(long, value_name = "WEIGHT", value_parser = parse_score, requires = "embedding_url")]
+    vector_weight: Option<f64>,
     #[command(flatten)]
     client: ClientArguments,
+    #[command(flatten)]
+    model: EmbeddingArguments,
 }
 
-pub async fn run_mcp(McpArguments { assistant, client }: McpArguments) -> Result<()> {
+pub async fn run_mcp(arguments: McpArguments) -> Result<()> {
+    let McpArguments { assistant, vector_weight, client, model } = arguments;
     check_assistant(&assistant)?;
+    if let Some(weight) = vector_weight {
+        ensure!(
+            (0.0..=1.0).contains(&weight),
+            "--vector-weight is {weight}, but must be from 0 to 1"
+        );
+    }
+    let embedder = model.create_embedder(client.timeout())?;
     let (session, call_lock) = (client.create_session()?, Arc::new(Mutex::new(())));
-    let server = MemoryServer { assistant, session, call_lock: Arc::clone(&call_lock) };
+    let server = MemoryServer {
+        assistant,
+        session,
+        embedder,
+        vector_weight,
+        call_lock: Arc::clone(&call_lock),
+    };
     let (request_writer, request_reader) = tokio::io::duplex(PIPE_BUFFER_BYTES);
     // `rmcp` must never wait for a slow host: after the end of its input, it discards the responses
     // that it cannot write within a few seconds.
@@ -93,8 +119,7 @@ struct UpdateInput {
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct SearchInput {
-    /// Words that the memory's text is likely to contain. One must occur, in any inflection, so add
-    /// synonyms.
+    /// A question, or words that the memory's text is likely to contain.
     query: String,
     /// The maximum number of results. The default is 10.
     #[schemars(range(min = 1, max = MAX_K))]
@@ -148,7 +173,7 @@ struct MemoryOutput {
     metadata: JsonObject,
     created_at: String,
     updated_at: String,
-    /// How well the text matches the query. It is about 1 if the text has all of its words.
+    /// How well the memory matches the query. It is about 1 for a close match.
     #[serde(skip_serializing_if = "Option::is_none")]
     score: Option<f64>,
 }
@@ -183,9 +208,29 @@ struct CountOutput {
 struct MemoryServer {
     assistant: String,
     session: Session,
+    embedder: Option<Embedder>,
+    vector_weight: Option<f64>,
     /// Runs the calls in the order of their arrival. The lock is fair, and the runtime's only thread
     /// starts their tasks in that order.
     call_lock: Arc<Mutex<()>>,
+}
+
+impl MemoryServer {
+    /// Returns the `embedding` of a write of `text`, which is absent without an endpoint.
+    async fn embed_text(&self, text: Option<&str>) -> Result<Option<Option<Embedding>>, ToolError> {
+        let Some((embedder, text)) = self.embedder.as_ref().zip(text) else { return Ok(None) };
+        embedder.embed_text(text).await.map(Some).map_err(|error| format!("{error:#}"))
+    }
+
+    /// Tells the model whether a search matches only words.
+    fn describe_tools(&self) -> ToolRouter<Self> {
+        let mut router = Self::tool_router();
+        if self.embedder.is_some() {
+            let route = router.map.get_mut("search_memories").expect("the tool exists");
+            route.attr.description = Some(HYBRID_SEARCH_DESCRIPTION.into());
+        }
+        router
+    }
 }
 
 #[tool_router]
@@ -198,7 +243,8 @@ impl MemoryServer {
     ) -> Result<Json<WriteOutput>, ToolError> {
         let Self { assistant, session, .. } = self;
         let metadata = input.metadata.map(JsonObject::into_raw);
-        let memory = MemoryBody { text: input.text, metadata, ..MemoryBody::default() };
+        let embedding = self.embed_text(Some(&input.text)).await?;
+        let memory = MemoryBody { text: input.text, metadata, embedding, ..MemoryBody::default() };
         convert_receipt(match input.id {
             Some(id) => session.put_memory(assistant, &id, &memory, WriteOptions::default()).await,
             None => session.add_memory(assistant, &memory, WriteOptions::default()).await,
@@ -214,6 +260,7 @@ impl MemoryServer {
         let operation = BatchOperation {
             op: BatchOperationKind::Update,
             id: Some(input.id),
+            embedding: self.embed_text(input.text.as_deref()).await?,
             text: input.text,
             metadata_patch: input
                 .metadata_patch
@@ -226,18 +273,36 @@ impl MemoryServer {
         convert_receipt(result.await.map(|mut response| response.receipts.remove(0)))
     }
 
-    /// Find the memories that contain words of a query, best first. Rare words count most.
+    /// Find the memories that contain words of a query, best first. Rare words count most. One must
+    /// occur, in any inflection, so add synonyms.
     #[tool(annotations(read_only_hint = true, open_world_hint = false))]
     async fn search_memories(
         &self,
         Parameters(input): Parameters<SearchInput>,
     ) -> Result<Json<SearchOutput>, ToolError> {
-        let (keywords, filter) = (Some(input.query), input.filter.map(JsonObject::into_raw));
-        let request = SearchRequest { keywords, k: input.k, filter, ..SearchRequest::default() };
+        let embedding = self.embed_text(Some(&input.query)).await?.flatten();
+        let request = SearchRequest {
+            keywords: Some(input.query),
+            vector_weight: self.vector_weight.filter(|_| embedding.is_some()),
+            embedding,
+            k: input.k,
+            filter: input.filter.map(JsonObject::into_raw),
+            ..SearchRequest::default()
+        };
         let response = self.session.search_memories(&self.assistant, &request).await;
         let response = response.map_err(|error| error.to_string())?;
-        let warnings = list_warnings(&response.read);
-        Ok(Json(SearchOutput { results: convert_memories(response.results), warnings }))
+        let mut warnings = list_warnings(&response.read);
+        if let count @ 1.. = response.skipped_count {
+            warnings.push(format!(
+                "{count} memories lack the model's embedding; only their words match"
+            ));
+        }
+        let mut results = convert_memories(response.results);
+        if let Some(count) = count_fitting_memories(&results) {
+            warnings.push(format!("only the best {count} results fit in {MAX_PAGE_BYTES} bytes"));
+            results.truncate(count);
+        }
+        Ok(Json(SearchOutput { results, warnings }))
     }
 
     /// List a page of memories, most recently updated first.
@@ -246,20 +311,24 @@ impl MemoryServer {
         &self,
         Parameters(input): Parameters<ListInput>,
     ) -> Result<Json<ListOutput>, ToolError> {
-        let request = ListRequest {
+        let mut request = ListRequest {
             filter: input.filter.map(JsonObject::into_raw),
             limit: input.limit.or(Some(DEFAULT_PAGE_LIMIT)),
             cursor: input.cursor,
             order: Some(ListOrder::Newest),
             ..ListRequest::default()
         };
-        let response = self.session.list_memories(&self.assistant, &request).await;
-        let response = response.map_err(|error| error.to_string())?;
-        Ok(Json(ListOutput {
-            memories: convert_memories(response.memories),
-            next_cursor: response.next_cursor,
-            warnings: list_warnings(&response.read),
-        }))
+        loop {
+            let response = self.session.list_memories(&self.assistant, &request).await;
+            let response = response.map_err(|error| error.to_string())?;
+            let memories = convert_memories(response.memories);
+            // Only a replica can make the cursor of a shorter page.
+            request.limit = count_fitting_memories(&memories);
+            if request.limit.is_none() {
+                let (next_cursor, warnings) = (response.next_cursor, list_warnings(&response.read));
+                return Ok(Json(ListOutput { memories, next_cursor, warnings }));
+            }
+        }
     }
 
     /// Count the memories that match a filter.
@@ -287,6 +356,7 @@ impl MemoryServer {
 }
 
 #[tool_handler(
+    router = self.describe_tools(),
     name = "recallstore",
     instructions = "Long-term memory. Search it before answering a question that may depend on earlier conversations, and add the facts that are worth keeping."
 )]
@@ -355,6 +425,16 @@ fn convert_memories(memories: Vec<Memory<'_>>) -> Vec<MemoryOutput> {
         score: memory.score,
     };
     memories.into_iter().map(convert_memory).collect()
+}
+
+/// Returns `None` if all `memories` fit in a page. The first one always does.
+fn count_fitting_memories(memories: &[MemoryOutput]) -> Option<usize> {
+    let mut byte_count = 0;
+    let overflow_index = memories.iter().position(|memory| {
+        byte_count += serde_json::to_vec(memory).expect("a memory serializes").len();
+        byte_count > MAX_PAGE_BYTES
+    })?;
+    Some(overflow_index.max(1)).filter(|count| *count < memories.len())
 }
 
 fn list_warnings(read: &ReadFields) -> Vec<String> {

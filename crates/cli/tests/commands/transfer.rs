@@ -135,13 +135,13 @@ fn saved_forms_give_the_same_memories_and_invalid_lines_name_their_cause() {
 
     let add_field = |field: &str| format!(r#"{{"assistant": "a", "text": "x", {field}}}"#);
     let cases = [
-        (format!("[{line}]"), "must be a JSON object"),
         (format!("{line},"), "trailing characters at column"),
+        (format!("[{line}]"), "must be a JSON object"),
         (r#"{"assistant": "a"}"#.to_owned(), "missing field `text`"),
         (r#"{"assistant": "", "text": "x"}"#.to_owned(), "assistant length"),
         (json!({"assistant": "a", "text": "x".repeat(65_537)}).to_string(), "text length"),
         (add_field(r#""tags": []"#), "unknown field `tags`"),
-        (add_field(r#""id": 7"#), "field id "),
+        (add_field(r#""id": 7.5"#), "field id "),
         (add_field(r#""id": """#), "id length"),
         (add_field(r#""metadata": []"#), "must be an object"),
         (add_field(r#""embedding": [1]"#), "the cluster has dimension 2"),

@@ -1,5 +1,6 @@
 //! The connections to one replica: HTTP/2 where the server has it, and HTTP/1.1 otherwise.
 
+mod base_url;
 mod connector;
 mod http1;
 mod http2;
@@ -13,10 +14,10 @@ use http::uri::{Authority, Scheme};
 use http::{HeaderValue, Uri, header};
 use hyper::body::Incoming;
 use parking_lot::Mutex;
-use recallstore_api::ReplicaUrl;
 use recallstore_api::message::{Request, ResponseHead};
 use tokio::time::{Instant, timeout};
 
+use self::base_url::BaseUrl;
 pub(crate) use self::connector::Authorities;
 use self::connector::{Connector, Protocol};
 use self::http1::{Http1Connection, Http1Pool};
@@ -61,6 +62,7 @@ pub(crate) struct ConnectionPool {
     scheme: Scheme,
     authority: Authority,
     host_header: HeaderValue,
+    path_prefix: String,
     connector: Connector,
     http1: Http1Pool,
     http2: Http2Pool,
@@ -69,16 +71,22 @@ pub(crate) struct ConnectionPool {
 }
 
 impl ConnectionPool {
-    pub fn new(url: &str, tls: Option<&Authorities>) -> Result<Self, Error> {
+    pub fn new(
+        url: &str,
+        balancer_url: Option<&str>,
+        tls: Option<&Authorities>,
+    ) -> Result<Self, Error> {
         let reject_url = |reason: &str| Error::InvalidArgument(format!("URL {url:?} {reason}"));
-        let reject_syntax = || reject_url(&format!("must be {}", ReplicaUrl::SYNTAX));
-        let parsed_url = ReplicaUrl::parse(url).ok_or_else(reject_syntax)?;
+        let reject_syntax = || reject_url(&format!("must be {}", base_url::SYNTAX));
+        let BaseUrl { server: parsed_url, path_prefix } =
+            BaseUrl::resolve(url, balancer_url).ok_or_else(reject_syntax)?;
         Ok(Self {
             url: url.trim_end_matches('/').to_owned(),
             scheme: if parsed_url.uses_tls { Scheme::HTTPS } else { Scheme::HTTP },
             host_header: parsed_url.authority.as_str().parse().map_err(|_| reject_syntax())?,
             connector: Connector::new(&parsed_url, tls).map_err(reject_url)?,
             authority: parsed_url.authority,
+            path_prefix,
             http1: Http1Pool::default(),
             http2: Http2Pool::default(),
             fallback_end: Mutex::default(),
@@ -111,7 +119,7 @@ impl ConnectionPool {
         request: Request,
     ) -> Result<(ResponseHead, ResponseBody), Failure> {
         let build_failure = |error| self.build_failure(error);
-        let mut request = convert_request(request).map_err(build_failure)?;
+        let mut request = convert_request(request, &self.path_prefix).map_err(build_failure)?;
         let response = match connection {
             Connection::Http1(mut connection) => {
                 request.headers_mut().insert(header::HOST, self.host_header.clone());
@@ -203,8 +211,10 @@ impl ConnectionPool {
 }
 
 fn convert_request(
-    Request { head, body }: Request,
+    Request { mut head, body }: Request,
+    path_prefix: &str,
 ) -> Result<http::Request<Bytes>, TransportError> {
+    head.target.insert_str(0, path_prefix);
     // There is room for `Content-Type`, and for `Host` or `Content-Length`.
     let mut headers = head.headers.into_http(2);
     split_token_header(&mut headers);

@@ -9,6 +9,9 @@ use recallstore_model::Member;
 
 use crate::config::parse_member_url;
 
+/// A load balancer verifies all of its replicas against one name. No member can have this one.
+const SHARED_DNS_NAME: &str = "replica.recallstore.internal";
+
 pub(crate) struct CertificateAuthority(Issuer<'static, KeyPair>);
 
 pub(crate) struct PemIdentity {
@@ -33,7 +36,8 @@ impl CertificateAuthority {
     /// practical end, so neither an expiry nor a wrong clock can partition the cluster.
     pub fn issue_identity(&self, member: &Member) -> Result<PemIdentity> {
         let host = parse_member_url(member)?.host().to_owned();
-        let mut parameters = CertificateParams::new([member.name.to_string(), host])?;
+        let mut parameters =
+            CertificateParams::new([member.name.to_string(), host, SHARED_DNS_NAME.to_owned()])?;
         parameters.distinguished_name.push(DnType::CommonName, member.name.as_str());
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages =

@@ -20,10 +20,17 @@ from recallstore._partial_writes import report_lost_write
 from recallstore.mem0._bulk_deletes import report_incomplete_delete
 from recallstore.mem0._entity_links import record_unlinked_id
 from recallstore.mem0._failed_inserts import report_failed_inserts
+from recallstore.mem0._migration import copy_memories
 from recallstore.mem0._payloads import record_requested_keys
 from recallstore.mem0._store import RecallMem0Store, UserErasure
 
-__all__ = ["RecallMem0Config", "RecallMem0Store", "UserErasure", "register_provider"]
+__all__ = [
+    "RecallMem0Config",
+    "RecallMem0Store",
+    "UserErasure",
+    "copy_memories",
+    "register_provider",
+]
 
 PROVIDER = "recallstore"
 ASYNC_WRITE_METHODS = ("add", "update", "delete", "delete_all", "reset")

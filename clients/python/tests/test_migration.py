@@ -1,0 +1,204 @@
+"""Runs the recipes of docs/migration.md on real stores.
+
+Chroma and pgvector are large, so only `scripts/check-migrations` installs them.
+"""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+from mem0 import Memory
+from qdrant_client import QdrantClient, models
+
+from clients.python.tests.local_cluster import BINARY, DIMENSION
+from clients.python.tests.test_mem0 import _scripted_entities, install_scripted_models  # noqa: F401
+from recallstore import Client
+from tools.blackbox.harness.ports import find_free_ports
+
+GUIDE = (Path(__file__).parents[3] / "docs/migration.md").read_text()
+TEXTS = ["C:\\new", "two\nlines\tand a tab", 'a "quote"', "東京 🍕", "\\N"]
+VECTORS = [[index + 0.5, -0.25] + [1.0] * (DIMENSION - 2) for index in range(len(TEXTS))]
+
+
+@pytest.fixture
+def client(cluster):
+    with Client(cluster.urls["r1-1"], cluster.read_key(), timeout=60) as client:
+        yield client
+
+
+@pytest.fixture(autouse=True)
+def _environment(cluster, monkeypatch, tmp_path):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("PATH", f"{Path(BINARY).parent}:{os.environ['PATH']}")
+    for name, value in cluster.build_environment([cluster.urls["r1-1"]]).items():
+        monkeypatch.setenv(name, value)
+
+
+@pytest.fixture
+def postgres_url(monkeypatch):
+    if not (directory := os.getenv("PGVECTOR_DIRECTORY")):
+        pytest.skip("PGVECTOR_DIRECTORY is unset; run scripts/check-migrations")
+    port, user = str(find_free_ports(1)), "nobody" if os.geteuid() == 0 else None
+    with tempfile.TemporaryDirectory() as data:
+        shutil.chown(data, user or os.geteuid())
+
+        def run_control(*arguments):
+            command = [f"{directory}/pg_ctl", "--silent", "--pgdata", data, *arguments]
+            subprocess.run(command, user=user, cwd=data, check=True)
+
+        run_control("init", "--options=--username=postgres --encoding=UTF8 --no-sync")
+        run_control("start", f"--options=-p {port} -k {data}", f"--log={data}/log")
+        variables = {"PGHOST": "127.0.0.1", "PGPORT": port, "PGUSER": "postgres"}
+        for name, value in (variables | {"PATH": f"{os.environ['PATH']}:{directory}"}).items():
+            monkeypatch.setenv(name, value)
+        try:
+            yield f"postgresql://postgres@127.0.0.1:{port}/postgres"
+        finally:
+            run_control("stop", "--mode=immediate")
+
+
+def run_recipe(heading, **names):
+    section = GUIDE.split(f"\n## {heading}\n")[1].split("\n## ")[0]
+    for language, code in re.findall(r"```(\w+)\n(.*?)```", section, re.DOTALL):
+        if language == "python":
+            exec(code, names)
+        else:
+            subprocess.run(["bash", "-ec", code], check=True)
+    return names
+
+
+def run_import(content, *options):
+    command = [BINARY, "import", "-", *options]
+    return subprocess.run(command, input=content, capture_output=True, text=True)
+
+
+def list_contents(client, assistant):
+    memories = client.list_memories(assistant, include_embedding=True)
+    return [(each.id, each.text, each.metadata, each.embedding) for each in memories]
+
+
+def list_expected_contents(metadata):
+    return [(str(index), TEXTS[index], metadata, each) for index, each in enumerate(VECTORS)]
+
+
+def test_qdrant(client, assistant):
+    qdrant, metadata = QdrantClient(":memory:"), {"tags": ["a"], "rank": 2**60 + 1}
+    qdrant.create_collection("memories", models.VectorParams(size=DIMENSION, distance="Dot"))
+    payloads = [{"user": assistant, "text": text, **metadata} for text in TEXTS]
+    qdrant.upsert("memories", models.Batch(ids=[*range(5)], vectors=VECTORS, payloads=payloads))
+    run_recipe("Qdrant", qdrant=qdrant)
+    assert list_contents(client, assistant) == list_expected_contents(metadata)
+
+
+def test_chroma(client):
+    chromadb = pytest.importorskip("chromadb", reason="run scripts/check-migrations")
+    chroma = chromadb.EphemeralClient(chromadb.Settings(anonymized_telemetry=False))
+    collection = chroma.create_collection("notes", embedding_function=None)
+    collection.add([*"01234"], VECTORS, [{"rank": 3}] * 5, TEXTS)
+    run_recipe("Chroma", collection=collection)
+    assert list_contents(client, "notes") == list_expected_contents({"rank": 3})
+
+
+def test_pgvector(client, postgres_url):
+    with pytest.importorskip("psycopg").connect(postgres_url) as connection:
+        connection.execute(
+            "CREATE EXTENSION vector; CREATE TABLE memories (id bigint, user_id int, content text, "
+            "embedding vector, rank int DEFAULT 3, created_at timestamptz DEFAULT '2020-01-02Z')"
+        )
+        for index, (text, vector) in enumerate(zip(TEXTS, VECTORS, strict=True)):
+            row = index, text, str(vector)
+            connection.execute("INSERT INTO memories VALUES (%s, 77, %s, %s)", row)
+    run_recipe("pgvector")
+    assert list_contents(client, "77") == list_expected_contents({"rank": 3})
+    assert client.get_memory("77", "0").created_at.year == 2020
+    for line in Path("pgvector.jsonl").read_text().splitlines():
+        result = run_import(line, "--assistant=misread", "--map=text=content", "--map=metadata=*")
+        assert ("--escapes postgres-copy" in result.stderr) == ("\\" in line)
+
+
+@pytest.mark.usefixtures("_scripted_entities")
+@pytest.mark.parametrize("provider", ["qdrant", "chroma", "pgvector"])
+def test_mem0(provider, request, tmp_path, monkeypatch):
+    install_scripted_models(monkeypatch)
+    monkeypatch.setattr("recallstore.mem0._migration.PAGE_SIZE", 2)
+    options = {"path": str(tmp_path / provider), "embedding_model_dims": DIMENSION}
+    if provider == "chroma":
+        pytest.importorskip("chromadb", reason="run scripts/check-migrations")
+        del options["embedding_model_dims"]
+    elif provider == "pgvector":
+        del options["path"]
+        options["connection_string"] = request.getfixturevalue("postgres_url")
+    config = {"vector_store": {"provider": provider, "config": options}}
+    config["history_db_path"] = ":memory:"
+    source, filters = Memory.from_config(config), {"user_id": provider}
+    source.add("I like tea and live in Oslo", user_id=provider)
+    for text in TEXTS:
+        source.add(text, user_id=provider, agent_id=provider, metadata={"rank": 3}, infer=False)
+    source.add("private", user_id=f"other-{provider}", infer=False)
+
+    def read_answers(memory):
+        listed = [memory.get_all(filters=each) for each in (filters, {"agent_id": provider})]
+        found = memory.search("zzz", filters=filters, threshold=0)["results"]
+        entities = memory.entity_store.list(filters=filters, top_k=10)[0]
+        return (
+            [sorted(each["results"], key=lambda each: each["id"]) for each in listed],
+            # Chroma ranks by the Euclidean distance.
+            (set if provider == "chroma" else list)(each["id"] for each in found),
+            [(each.id, each.payload["linked_memory_ids"]) for each in entities],
+        )
+
+    expected = read_answers(source)
+    assert (len(expected[1]), len(expected[2])) == (7, 1)
+    if provider == "qdrant":
+        source.vector_store.client.close()
+    target = Memory.from_config(run_recipe("mem0", config=config)["new_config"])
+    assert read_answers(target) == expected
+    first = expected[0][0][0]
+    assert target.get(first["id"])["memory"] == first["memory"]
+
+
+@pytest.mark.parametrize(
+    ("content", "options", "cause"),
+    [
+        (r'{"assistant" : "a", "text" : "two\\nlines"}', [], "line 1: all of its backslashes"),
+        (r'{"assistant":"a","text":"a \\"quote\\""}', [], "--escapes postgres-copy"),
+        (r'{"text":"\"a\""}', ["--assistant=a", "--escapes=postgres-copy"], "single backslash"),
+        ('{"text": "x", "vector": [1]}', ["--assistant=a"], 'no field reads the key "vector"'),
+        ('{"assistant": "b", "text": "x"}', ["--assistant=a"], 'the key "assistant"'),
+        ('{"p": {"text": "x"}}', ["--assistant=a", "--map=text=p.txet"], "has no p.txet"),
+        ('{"id": 1.5, "text": "x"}', ["--assistant=a"], "field id"),
+        ('{"ids": ["1"], "documents": ["x"]}', ["--assistant=a"], 'the key "documents"'),
+        ('[{"text": 1}]', ["--assistant=a"], "element 1: field text"),
+        ('[{"text": "x"', ["--assistant=a"], "element 1 of the JSON array: the input is cut off"),
+        ("[[]]", [], "must be a JSON object"),
+        ("", ["--assistant=a", "--map=assistant=user"], "2 sources"),
+    ],
+)
+def test_a_record_that_would_be_misread_is_refused(client, content, options, cause):
+    result = run_import(content, *options)
+    assert result.returncode == 1
+    assert cause in result.stderr
+    assert client.count_memories(["a", "b"]) == 0
+
+
+def test_a_doubtful_record_that_must_import_gets_a_warning(client, assistant):
+    exported = json.dumps({"assistant": assistant, "id": "0", "text": TEXTS[0]})
+    assert "warning: all backslashes" in run_import(exported).stderr
+    assert client.get_memory(assistant, "0").text == TEXTS[0]
+    payload = json.dumps({"id": 1, "data": "tea", "hash": "0", "user_id": "u"})
+    result = run_import(payload, f"--assistant={assistant}", "--map=text=data", "--map=metadata=*")
+    assert "copy_memories" in result.stderr
+
+
+def test_a_long_indented_array_keeps_every_value(client, assistant):
+    texts = ['}"{', *TEXTS, "\\", "]"] * 2000
+    records = [{"id": index, "text": text, "n": [10**30]} for index, text in enumerate(texts)]
+    content = "\ufeff\n" + json.dumps(records, indent=2).replace("\n", "\r\n")
+    assert run_import(content, f"--assistant={assistant}", "--map=metadata=*").returncode == 0
+    stored = {int(each.id): (each.text, each.metadata) for each in client.list_memories(assistant)}
+    assert stored == {index: (text, {"n": [10**30]}) for index, text in enumerate(texts)}

@@ -1,0 +1,41 @@
+# Imports from other stores, and load balancers
+
+**Problem.** No other store's export imported unchanged, and two obvious conversions succeeded with a wrong result.
+
+## Mapping
+
+A `--format qdrant|chroma|pgvector` option was rejected: none of them has an export format, and the payload's keys are the user's own. `--map FIELD=PATH` moves a value, and whatever is left over is an error.
+That one rule catches a vector under an unexpected key, which would otherwise silently get the built-in embedding, and `--assistant` on a file of several tenants, which would merge them.
+
+An array is split by a scanner that only counts braces and quotes, so its elements are parsed in parallel as lines are, and its size is not limited.
+
+## PostgreSQL's doubled backslashes
+
+`{"text": "a\\nb"}` is both `COPY`'s form of a line break, and the plain JSON of a backslash and an `n`. No rule on one line can tell them apart.
+
+| Option | Result |
+|---|---|
+| Refuse every such line | An export with the text `C:\new` no longer imports. |
+| Only warn | The texts are stored wrongly first. |
+| **Refuse if the record is foreign, and warn otherwise** | Chosen. A record is foreign if it needed any conversion, or has the spacing of `json_build_object`. One earlier line with a single backslash clears the file. |
+
+What remains is `row_to_json` with columns renamed and cast to exactly our format. It is imported as plain JSON, with a warning.
+
+## mem0
+
+The adapter needs locators and partition names beside each memory. Writing those in the importer would repeat the adapter's layout in Rust, so `copy_memories` reads the old provider and calls the adapter's `insert`.
+mem0's own `list` returns no vectors and has no cursor, so each of the three providers has a reader of about ten lines.
+
+## Load balancers
+
+The commands for operators address particular members. Through a round-robin balancer, a backup's second request reached another replica.
+
+| Option | Result |
+|---|---|
+| Any replica forwards a request to a named member | Needs no configuration, but a member that is cut off from its peers, which is when an operator needs it, could not be reached. |
+| Repeat until the balancer picks the right member | A request with an effect cannot be aimed this way. |
+| **`/replicas/HOST:PORT/` on the balancer, with `--balancer`** | Chosen. It is one line for each member in any proxy, and one mapping in the connection pool. The commands keep the members' URLs as identities. |
+
+With a plain `--url`, the command asks for the status up to eight times, and uses the members' own URLs if two replicas answer. Always using them would break tunnels to a single replica.
+
+nginx verifies all servers of an upstream against one name, and our certificates had only their own. They now also have `replica.recallstore.internal`, which has dots and so is no member's name.
