@@ -14,6 +14,7 @@ use recallstore_model::{ErrorCode, ShardId, StoreError, Timestamp};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
+use crate::attempt_counts::{AttemptCounters, AttemptCounts, AttemptKind};
 use crate::attempts::Attempt;
 use crate::body::{FromBody, OpenBody};
 use crate::budget::AttemptBudgets;
@@ -128,6 +129,7 @@ impl Client {
             configured,
             authorization,
             budgets: AttemptBudgets::new(&options, Instant::now()),
+            attempt_counters: AttemptCounters::default(),
             options,
             time_estimate: Mutex::new(None),
             unresolved_writes: Mutex::default(),
@@ -156,6 +158,11 @@ impl Client {
     pub async fn get_status(&self) -> Result<StatusResponse, Error> {
         let body: Bytes = dispatch_request(self, &Request::for_status()).await?;
         parse_body(StatusCode::OK, &body).map_err(Error::Unavailable)
+    }
+
+    /// Counts the attempts of this client and of all that share its pool.
+    pub fn get_attempt_counts(&self, kind: AttemptKind) -> AttemptCounts {
+        self.cluster.attempt_counters.get_counts(kind)
     }
 
     /// Returns a handle for each URL, in the order given to [`Self::new`].
@@ -190,6 +197,7 @@ pub(crate) struct Cluster {
     pub router: Option<ShardRouter>,
     pub options: ClientOptions,
     pub budgets: AttemptBudgets,
+    pub attempt_counters: AttemptCounters,
     /// Held while the server's time is fetched, so that concurrent writes share one request.
     pub time_fetch_lock: tokio::sync::Mutex<()>,
     pub unresolved_writes: Mutex<UnresolvedWrites>,

@@ -18,7 +18,7 @@ use crate::health::{ATTEMPT_TIMEOUT, HedgeDecision};
 use crate::replica_set::ReplicaSet;
 use crate::request::Request;
 use crate::routing::FailoverOrder;
-use crate::{Client, Failure};
+use crate::{AttemptKind, Client, Failure};
 
 /// How often a request that has no budget for a hedge checks its replica again.
 const HEDGE_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -114,6 +114,7 @@ enum Availability {
 
 struct PendingAttempt<'a, B> {
     endpoint_index: usize,
+    kind: AttemptKind,
     started_at: Instant,
     future: Pin<Box<dyn Future<Output = Result<B, Failure>> + Send + 'a>>,
 }
@@ -136,6 +137,7 @@ struct Dispatch<'a, B> {
     next_attempt_at: Option<Instant>,
     /// Whether the next attempt replaces one that ended, as opposed to being a hedge.
     is_retry_due: bool,
+    next_kind: AttemptKind,
     hedge_count: u32,
     /// False after a refusal that every replica would repeat.
     can_retry: bool,
@@ -161,6 +163,7 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
             finished_round_count: 0,
             next_attempt_at: None,
             is_retry_due: true,
+            next_kind: AttemptKind::First,
             hedge_count: 0,
             can_retry: true,
             required_index: None,
@@ -183,7 +186,10 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
             };
             let now = Instant::now();
             match completion {
-                Some((_, Ok(body))) => return Ok(body),
+                Some((attempt, Ok(body))) => {
+                    self.client.cluster.attempt_counters.record_success(attempt.kind);
+                    return Ok(body);
+                }
                 Some((attempt, Err(failure))) if self.is_correctable(&attempt, &failure) => {
                     return Err(failure);
                 }
@@ -293,7 +299,10 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
         let routing = RoutingHeaders { is_displaced, direct_shard_id };
         let endpoint = self.get_endpoint(endpoint_index);
         let future = Box::pin(run_attempt(&self.client.cluster, endpoint, self.request, routing));
-        self.pending.push(PendingAttempt { endpoint_index, started_at: now, future });
+        let kind = std::mem::replace(&mut self.next_kind, AttemptKind::Hedge);
+        let region = self.replicas.find_region(self.failover_order[0]);
+        self.client.cluster.attempt_counters.record_start(kind, !region.contains(&endpoint_index));
+        self.pending.push(PendingAttempt { endpoint_index, kind, started_at: now, future });
         self.is_retry_due = false;
         if self.hedge_count == 0 {
             return now + self.client.cluster.options.hedge_delay;
@@ -374,6 +383,7 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
 
     /// Schedules the next attempt, if one can succeed.
     fn handle_failure(&mut self, attempt: &PendingAttempt<'_, B>, failure: Failure, now: Instant) {
+        self.next_kind = AttemptKind::Retry;
         let is_in_doubt = self.request.is_in_doubt();
         let is_invalid_timestamp =
             |failure: &Failure| failure.error_code() == Some(ErrorCode::InvalidTimestamp);

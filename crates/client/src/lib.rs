@@ -1,6 +1,7 @@
 #![doc = include_str!("../../../docs/rust-client.md")]
 
 mod admin;
+mod attempt_counts;
 mod attempts;
 mod body;
 mod budget;
@@ -27,6 +28,7 @@ mod token;
 mod unresolved;
 
 pub use admin::ReplicaClient;
+pub use attempt_counts::{AttemptCounts, AttemptKind};
 pub use client::{Client, ClientOptions};
 pub use error::{Error, Failure, UnknownOutcome};
 pub use export::ExportPage;

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use recallstore_client::{ClientOptions, Error, ErrorCode};
+use recallstore_client::{AttemptKind, Client, ClientOptions, Error, ErrorCode};
 
 use crate::mock::*;
 
@@ -22,6 +22,22 @@ async fn a_hedge_moves_only_its_own_request() {
         let _request = spawn_request(&session);
         assert!(stalled.receive_request().await.get_header("recall-displaced").is_none());
     }
+}
+
+#[tokio::test]
+async fn attempts_are_counted_by_their_cause() {
+    let [mut first, mut second, mut third] = std::array::from_fn(|_| MockReplica::start(None));
+    let urls = [&first.url, &second.url, &third.url];
+    let client = Client::new(urls, "key", build_hedging_options()).unwrap();
+    let search = spawn_search(&client.create_session());
+    first.receive_request().await.send_error(ErrorCode::CatchingUp);
+    let _unanswered = second.receive_request().await;
+    third.receive_request().await.send_success("hedge");
+    search.await.unwrap().unwrap();
+    // Each URL of this client is a region of its own.
+    let counts = AttemptKind::ALL.map(|kind| client.get_attempt_counts(kind));
+    let counts = counts.map(|each| [each.started_count, each.remote_count, each.succeeded_count]);
+    assert_eq!(counts, [[1, 0, 0], [1, 1, 0], [1, 1, 1]]);
 }
 
 #[tokio::test]
