@@ -14,8 +14,9 @@ from tools.peak.sampler import Sample
 SUFFIX = ".replica.xz"
 # The samples keep the series that the summary prints.
 KEPT_SERIES = re.compile(
-    r"time$|cpu_seconds$|steal_seconds$|anonymous_bytes$|thread |disk_(read|written)|stored "
-    r"|requests_total|request_errors_total|device_read|memory_used"
+    r"time$|cpu_seconds$|steal_seconds$|anonymous_bytes$|thread |disk_(read|written|flushes)|stored "
+    r"|requests_total|request_errors_total|device_read|memory_used|cache_capacity"
+    r"|run_queue (request|commit|peer)|write_calls commit|network_|major_faults|replication_.*bytes"
     r'|request_duration_seconds_bucket.*"(search|add)"'
 )
 # Values are stored as differences of integers, in hundredths, or for bytes in units of 100 kB.

@@ -48,7 +48,7 @@ class Sampler:
                 if metrics and (now := progress["time"]) >= next_sample_time:
                     next_sample_time = now - now % SAMPLE_INTERVAL_SECONDS + SAMPLE_INTERVAL_SECONDS
                     with contextlib.suppress(OSError):  # The process may have ended.
-                        sample = metrics | self._read_process() | self._read_disk()
+                        sample = metrics | self._read_process() | self._read_disk() | read_network()
                         print(json.dumps(sample), file=samples, flush=True)
                 time.sleep(1 - time.time() % 1)
 
@@ -77,24 +77,30 @@ class Sampler:
         sample["time"] = time.time()
         sample["cpu_seconds"] = read_cpu_seconds(self._process)
         sample["steal_seconds"] = read_machine_seconds()["steal"]
+        sample["major_faults"] = int(read_stat_fields(self._process)[9])
         for kib in re.findall(r"RssAnon:\s+(\d+)", (self._process / "status").read_text()):
             sample["anonymous_bytes"] = int(kib) << 10
         for thread in (self._process / "task").iterdir():
             with contextlib.suppress(OSError):  # The thread may have ended.
                 name = (thread / "comm").read_text().rstrip("-0123456789\n")
                 sample[f"thread {name}"] += read_cpu_seconds(thread)
+                waited_ns = (thread / "schedstat").read_text().split()[1]
+                sample[f"run_queue {name}"] += int(waited_ns) / 1e9
+                for count in re.findall(r"syscw: (\d+)", (thread / "io").read_text()):
+                    sample[f"write_calls {name}"] += int(count)
         return sample
 
     def _read_disk(self) -> Sample:
         device = self._data_directory.stat().st_dev
         stat_file = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
         # A tmpfs has no device.
-        fields = list(map(int, stat_file.read_text().split())) if os.major(device) else [0] * 7
+        fields = list(map(int, stat_file.read_text().split())) if os.major(device) else [0] * 17
         sample: Sample = collections.defaultdict(float)
         sample["disk_reads"] = fields[0]
         sample["disk_read_bytes"] = fields[2] * SECTOR_BYTES
         sample["disk_read_seconds"] = fields[3] / 1000
         sample["disk_written_bytes"] = fields[6] * SECTOR_BYTES
+        sample["disk_flushes"] = fields[15]
         for path in self._data_directory.rglob("*"):
             with contextlib.suppress(FileNotFoundError):  # Compaction may have removed the file.
                 part = path.relative_to(self._data_directory).parts[0]
@@ -102,10 +108,26 @@ class Sampler:
         return sample
 
 
+def read_stat_fields(directory: Path) -> list[str]:
+    """Returns the fields after the name of the process or thread at `directory` in /proc."""
+    return (directory / "stat").read_text().rpartition(")")[2].split()
+
+
 def read_cpu_seconds(directory: Path) -> float:
     """Returns the user and system time of the process or thread at `directory` in /proc."""
-    fields = (directory / "stat").read_text().rpartition(")")[2].split()
+    fields = read_stat_fields(directory)
     return (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
+
+
+def read_network() -> Sample:
+    """Returns the TCP segments that this machine has sent, and those that it has sent again."""
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    names, values = (line.split() for line in lines if line.startswith("Tcp:"))
+    counts = dict(zip(names, values, strict=True))
+    return {
+        "network_packets": int(counts["OutSegs"]),
+        "network_retransmissions": int(counts["RetransSegs"]),
+    }
 
 
 def read_machine_seconds() -> Sample:

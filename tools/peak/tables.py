@@ -7,6 +7,7 @@ import statistics
 from tools.peak.caller_figures import Results, sum_results
 from tools.peak.phases import (
     PHASE_HEADER,
+    Phase,
     Replica,
     explain_outlier,
     format_time_parts,
@@ -16,6 +17,8 @@ from tools.peak.phases import (
 )
 from tools.peak.plan import Fault, Plan
 from tools.peak.replica_figures import sum_rates, sum_values
+from tools.peak.resource_figures import format_attempts, format_resources, format_spread
+from tools.peak.sampler import SAMPLE_INTERVAL_SECONDS
 from tools.peak.summary import Run
 
 # The CPU time that an operation needs at least, in microseconds; see README.md.
@@ -32,9 +35,11 @@ def print_table(header: list[str], rows: list[list[str]]) -> None:
         print("| " + " | ".join(row) + " |")
 
 
-def format_spread(values: list[float], precision: int) -> str:
-    figures = (min(values), statistics.median(values), max(values))
-    return " / ".join(f"{figure:,.{precision}f}" for figure in figures)
+def print_columns(title: str, columns: dict[str, dict[str, str]]) -> None:
+    """Each column maps the same row names to its cells."""
+    if names := next(iter(columns.values()), None):
+        rows = [[name, *(each[name] for each in columns.values())] for name in names]
+        print_table([title, *columns], rows)
 
 
 class Tables:
@@ -68,9 +73,8 @@ class Tables:
         )
 
     def print_traffic(self, windows: list[range]) -> None:
-        columns = [self._measure_traffic(window) for window in windows]
-        header = ["Seconds", *(f"{window.start} to {window.stop}" for window in windows)]
-        print_table(header, [[name, *(each[name] for each in columns)] for name in columns[0]])
+        columns = {f"{each.start} to {each.stop}": self._measure_traffic(each) for each in windows}
+        print_columns("Seconds", columns)
 
     def _measure_traffic(self, window: range) -> dict[str, str]:
         run, replicas = self._run, self._replicas
@@ -81,7 +85,8 @@ class Tables:
         times = run.start_time + window.start, run.start_time + window.stop
         usages = [replica.measure_usage(*times) for replica in replicas]
         cores = [usage["computing"] / max(usage["seconds"], 1) for usage in usages]
-        rates = [sum_rates([run.select_samples(each.report, window)]) for each in replicas]
+        samples = [run.select_samples(each.report, window) for each in replicas]
+        rates = [sum_rates([each]) for each in samples]
         read_rate = sum(sum_values(each, "device_reads_total") for each in rates)
         copy_count = len(self._plan.members) / self._plan.count_shards()
         limit_us = MIN_REQUEST_US + MIN_COPY_US * copy_count + MIN_DEVICE_READ_US * read_rate / rate
@@ -113,6 +118,8 @@ class Tables:
             ),
             "The busiest replica": f"{replicas[busiest].member.name}: {answer_ratio:.1f} times the"
             f" answers; {explain_outlier(usages[busiest], usages)}",
+            **format_attempts(run.generators, window),
+            **format_resources(samples, max(writes.success_count, 1) / len(window)),
         }
 
     def print_phases(self, faults: list[Fault]) -> None:
@@ -131,6 +138,7 @@ class Tables:
         ]
         print_table(PHASE_HEADER, [phase.format_row() for phase in phases if phase.finish_times])
         rows = []
+        self._print_recovery_resources(recoveries)
         for fault, recovery in zip(faults, recoveries, strict=True):
             recovered_at = max((time for _, time in recovery.finish_times), default=math.inf)
             end = min(recovered_at - run.start_time + AFTERMATH_SECONDS, run.duration_seconds)
@@ -140,6 +148,20 @@ class Tables:
         if rows:
             header = ["Fault", "Seconds", "Failed or over 1 s", "Without `behind_token`"]
             print_table([*header, f"The worst {WORST_WINDOW_SECONDS} s"], rows)
+
+    def _print_recovery_resources(self, recoveries: list[Phase]) -> None:
+        """Each column covers the affected replicas, between the samples around the recovery."""
+        columns = {}
+        for phase in (each for each in recoveries if each.finish_times):
+            end_time = min(max(time for _, time in phase.finish_times), phase.start_time + 3600)
+            start = int(phase.start_time - self._run.start_time) - SAMPLE_INTERVAL_SECONDS + 1
+            window = range(start, int(end_time - self._run.start_time) + SAMPLE_INTERVAL_SECONDS)
+            replicas = [
+                self._run.select_samples(each.report, window) for each, _ in phase.finish_times
+            ]
+            write_rate = max(self._run.sum_window(window, "writes").success_count, 1) / len(window)
+            columns[phase.name] = format_resources(replicas, write_rate)
+        print_columns("", columns)
 
     def _measure_availability(self, fault: Fault, window: range) -> list[str]:
         """`behind_token` refuses the sessions whose writes only the lost replicas have."""

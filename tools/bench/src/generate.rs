@@ -18,7 +18,7 @@ use crate::options::{CommonOptions, parse_fraction};
 use crate::recorder::Recorder;
 use crate::report::publish_report;
 use crate::start_barrier::agree_on_start_time;
-use crate::statistics::build_timeline;
+use crate::statistics::{build_counter_timeline, build_timeline};
 use crate::threads::run_on_threads;
 use crate::verifier::Verification;
 use crate::workload::{Placement, TrafficShape, compute_assistant_sizes};
@@ -102,6 +102,7 @@ pub fn run_generator(
         "searches": build_timeline(threads.iter().flat_map(|thread| &thread.searches)),
         "writes": build_timeline(threads.iter().map(|thread| &thread.writes)),
         "start_delays": build_timeline(threads.iter().map(|thread| &thread.start_delays)),
+        "attempts": build_counter_timeline(threads.iter().map(|thread| &*thread.counters)),
     });
     println!("{timeline}");
     wait_until_converged(target)?;

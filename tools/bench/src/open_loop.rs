@@ -8,7 +8,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::driver::{Driver, OperationError};
+use crate::driver::{Counters, Driver, OperationError};
 use crate::recorder::Recorder;
 use crate::statistics::{FAILURE_LATENCY, Series};
 use crate::timer::PreciseTimer;
@@ -39,6 +39,8 @@ pub struct Measurements {
     pub writes: Series,
     /// From the scheduled arrival to the actual start. It is a part of each latency.
     pub start_delays: Series,
+    /// The driver's counters at the start of each second, warm-up included.
+    pub counters: Vec<Counters>,
 }
 
 impl Measurements {
@@ -66,6 +68,7 @@ pub async fn run_schedule<D: Driver>(
     let permits = Arc::new(Semaphore::new(schedule.max_in_flight as usize));
     // Tasks clone this and not `recorder`, whose reference count all threads would contend for.
     let shared = Arc::new((Arc::clone(&recorder), driver, Mutex::new(Measurements::default())));
+    let mut counters = Vec::new();
     loop {
         let step_index = schedule.rates.partition_point(|(time, _)| *time <= offset) - 1;
         let (arrival_time, operation) = traffic.generate_arrival(schedule.rates[step_index].1);
@@ -81,6 +84,9 @@ pub async fn run_schedule<D: Driver>(
         }
         let arrival = start + offset;
         timer.sleep_until(arrival).await?;
+        while counters.len() as u64 <= offset.as_secs() {
+            counters.push(shared.1.read_counters());
+        }
         // Waiting here bounds the number of sockets. Latency still counts from `arrival`.
         let permit = Arc::clone(&permits).acquire_owned().await?;
         let shared = Arc::clone(&shared);
@@ -103,6 +109,7 @@ pub async fn run_schedule<D: Driver>(
     }
     timer.sleep_until(start + warmup + duration).await?;
     let _all_permits = permits.acquire_many(schedule.max_in_flight).await?;
-    let (.., measurements) = &*shared;
-    Ok(std::mem::take(&mut measurements.lock()))
+    let (_, driver, measurements) = &*shared;
+    counters.push(driver.read_counters());
+    Ok(Measurements { counters, ..std::mem::take(&mut measurements.lock()) })
 }

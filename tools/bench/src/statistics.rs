@@ -6,7 +6,7 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
-use crate::driver::OperationError;
+use crate::driver::{Counters, OperationError};
 
 /// The latency recorded for a failed operation, so that failing fast cannot improve a percentile.
 pub const FAILURE_LATENCY: Duration = Duration::from_secs(10);
@@ -100,6 +100,21 @@ pub fn build_timeline<'a>(
     }
     for ((second, cause), count) in merged.failure_counts {
         timeline.entry(second).or_default().failure_counts.insert(cause, count);
+    }
+    timeline
+}
+
+/// Returns each counter's increase in each second, summed over `threads`.
+pub fn build_counter_timeline<'a>(
+    threads: impl IntoIterator<Item = &'a [Counters]>,
+) -> BTreeMap<&'a str, Vec<u64>> {
+    let mut timeline = BTreeMap::<&str, Vec<u64>>::new();
+    for (second, pair) in threads.into_iter().flat_map(|samples| samples.windows(2).enumerate()) {
+        for (name, total) in &pair[1] {
+            let increases = timeline.entry(name).or_default();
+            increases.resize(increases.len().max(second + 1), 0);
+            increases[second] += total - pair[0][name];
+        }
     }
     timeline
 }

@@ -8,6 +8,7 @@ mod recallstore;
 #[cfg(feature = "peers")]
 pub mod redis;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Result;
@@ -88,7 +89,14 @@ pub trait Driver: Send + Sync + 'static {
         route: &Route<Self::Session>,
         write: Write,
     ) -> impl Future<Output = Result<Acknowledgement, OperationError>> + Send;
+
+    /// Returns what the store's client has counted since its creation, such as its retries.
+    fn read_counters(&self) -> Counters {
+        Counters::new()
+    }
 }
+
+pub type Counters = BTreeMap<String, u64>;
 
 pub struct Route<Session> {
     pub assistant: String,

@@ -2,10 +2,10 @@
 
 use std::sync::OnceLock;
 
-use recallstore_client::{Client, ClientOptions, Session, SessionToken};
+use recallstore_client::{AttemptKind, Client, ClientOptions, Session, SessionToken};
 
 use super::RecallstoreTarget;
-use crate::driver::Route;
+use crate::driver::{Counters, Route};
 
 pub(super) struct ClientPool {
     target: RecallstoreTarget,
@@ -35,6 +35,23 @@ impl ClientPool {
     pub fn get_client(&self, caller: usize, region_index: usize) -> &Client {
         let client = &self.clients[caller % self.clients.len()][region_index];
         client.get_or_init(|| self.create_client(region_index))
+    }
+
+    /// Sums the attempts of all clients, under names such as `Hedge remote`.
+    pub fn count_attempts(&self) -> Counters {
+        let mut counters = Counters::new();
+        for kind in AttemptKind::ALL {
+            let clients = self.clients.iter().flatten().filter_map(OnceLock::get);
+            let counts = Vec::from_iter(clients.map(|client| client.get_attempt_counts(kind)));
+            for (name, total) in [
+                ("started", counts.iter().map(|each| each.started_count).sum()),
+                ("remote", counts.iter().map(|each| each.remote_count).sum()),
+                ("succeeded", counts.iter().map(|each| each.succeeded_count).sum()),
+            ] {
+                counters.insert(format!("{kind:?} {name}"), total);
+            }
+        }
+        counters
     }
 
     /// The URLs start with those of the region at `region_index`.

@@ -13,7 +13,7 @@ use serde_json::value::RawValue;
 use super::RecallstoreTarget;
 use super::client_pool::ClientPool;
 use super::convergence::wait_for_all_shards;
-use crate::driver::{Acknowledgement, Answer, Driver, Hit, OperationError, Position, Route, Write};
+use crate::driver::{Acknowledgement, Answer, Counters, Driver, Hit, OperationError, Position, Route, Write};
 use crate::workload::{Content, Query};
 
 pub struct RecallstoreDriver {
@@ -109,6 +109,10 @@ impl Driver for RecallstoreDriver {
             id: receipt.id.unwrap_or_default().into_owned(),
             position: Some(to_position((receipt.origin, receipt.sequence))),
         })
+    }
+
+    fn read_counters(&self) -> Counters {
+        self.traffic_clients.count_attempts()
     }
 }
 
