@@ -8,6 +8,7 @@ import threading
 from pathlib import Path
 
 from tools.peak import plan as plans
+from tools.peak.growth import read_growth_events
 from tools.peak.node import Node
 from tools.peak.plan import PLAN_FILE_NAME, REGION_COUNT, Fault, Plan
 from tools.peak.revocation import measure_revocation
@@ -65,9 +66,13 @@ def create_plan(arguments: argparse.Namespace) -> None:
     limit_mb = arguments.memory_limit_mb
     if limit_mb is None:
         limit_mb = plans.compute_memory_limit_mb(arguments.memories, shard_count)
+    members = plans.create_cluster(arguments.binary, arguments.cluster, *options)
+    new_hosts = arguments.new_hosts or [member.host for member in members]
     plan = Plan(
         run_name=secrets.token_hex(4),
-        members=plans.create_cluster(arguments.binary, arguments.cluster, *options),
+        members=members,
+        new_members=plans.predict_new_members(members, new_hosts) if arguments.grow_at else [],
+        growth_start_seconds=arguments.grow_at or 0,
         generator_hosts=arguments.generator_hosts,
         memory_count=arguments.memories,
         steps=arguments.steps,
@@ -112,12 +117,15 @@ def print_summary(arguments: argparse.Namespace) -> None:
         tables.print_machines()
         tables.print_traffic(windows)
         tables.print_phases(plan.faults + arguments.faults)
+        tables.print_growth(read_growth_events(arguments.results))
         tables.print_incidents()
     if arguments.timeline:
         run.print_timeline(arguments.timeline)
     for window in windows:
         run.print_window(window, arguments.by_replica)
     run.print_verification()
+    if plan_file:
+        run.print_vector_id_checks(plan)
 
 
 def add_workload_options(parser: argparse.ArgumentParser, memory_limit_mb: int | None) -> None:
@@ -172,6 +180,7 @@ def parse_arguments() -> argparse.Namespace:
     for command in (init, local):
         command.add_argument("--shards", type=int, default=1, help="number of shards")
         command.add_argument("--replicas-per-region", type=int, default=2, help="of each shard")
+        command.add_argument("--grow-at", type=int, metavar="SECOND", help="double the cluster")
     for command in (init, local, summary):
         command.add_argument(
             "--fault",
@@ -186,13 +195,14 @@ def parse_arguments() -> argparse.Namespace:
     init.set_defaults(run=create_plan)
     init.add_argument("--hosts", nargs="+", required=True, help="of each replica, by region")
     init.add_argument("--generator-hosts", nargs="+", required=True, help="likewise")
+    init.add_argument("--new-hosts", nargs="+", help="likewise, for --grow-at")
     add_workload_options(init, None)
 
     node.set_defaults(run=run_node)
     node.add_argument("--host", required=True, help="this machine's name in the plan")
     node.add_argument("--keep-data", action="store_true", help="restart with the earlier data")
 
-    local.set_defaults(run=run_locally, hosts=[], host=LOOPBACK, keep_data=False)
+    local.set_defaults(run=run_locally, hosts=[], new_hosts=[], host=LOOPBACK, keep_data=False)
     local.add_argument("--generators", type=int, default=REGION_COUNT, help="number of processes")
     add_workload_options(local, 0)
 

@@ -7,13 +7,12 @@ import threading
 import time
 from pathlib import Path
 
-from tools.peak.connection import ReplicaConnection, read_admin_key
 from tools.peak.plan import Fault, Member, Plan
 from tools.peak.replica_process import ReplicaProcess
+from tools.peak.start_time import wait_for_start_time
+from tools.peak.vector_ids import VectorIdSample
 
 POLL_INTERVAL_SECONDS = 1
-# tools/bench/src/start_barrier.rs has the same value.
-START_MARGIN_SECONDS = 3
 DELETED_SUBDIRECTORIES = {"wipe": ".", "delete-index": "index"}
 
 
@@ -23,16 +22,26 @@ class Supervisor:
     ) -> None:
         self.unexpected_exits: list[tuple[float, int]] = []
         """The Unix time and the status of each exit that no fault has caused."""
+        self.vector_id_checks: list[tuple[int, int]] = []
+        """For each rebuild, the vector ids that were compared and those that had changed."""
         self._member = member
         self._process = process
         self._stop_event = stop_event
 
     def run_until_stopped(self, plan: Plan, cluster: Path) -> None:
         faults = [fault for fault in plan.faults if fault.affects_member(self._member)]
-        if faults and (start_time := self._wait_for_start_time(plan, cluster)):
+        # A new member does not answer until it is added.
+        url = (self._member if self._member in plan.members else plan.members[0]).url
+        if faults and (start_time := wait_for_start_time(plan, cluster, url, self._pause)):
             for fault in sorted(faults, key=lambda fault: fault.start_seconds):
-                if self._supervise_until(start_time + fault.start_seconds):
-                    self._inject_fault(fault, start_time + fault.end_seconds)
+                if not self._supervise_until(start_time + fault.start_seconds):
+                    break
+                sample = None
+                if fault.kind == "delete-index":
+                    sample = VectorIdSample.fetch(self._member.url, cluster)
+                self._inject_fault(fault, start_time + fault.end_seconds)
+                if sample:
+                    self._check_vector_ids(sample)
         self._supervise_until(float("inf"))
 
     def _supervise_until(self, deadline: float) -> bool:
@@ -49,20 +58,17 @@ class Supervisor:
                 return True
         return False
 
-    def _wait_for_start_time(self, plan: Plan, cluster: Path) -> int | None:
-        """Reads the memories in which the generators announce that they have finished loading."""
-        connection = ReplicaConnection(self._member.url, cluster / "ca.crt", timeout_seconds=5)
-        path, count = f"/v1/assistants/bench-run-{plan.run_name}/list", len(plan.generator_hosts)
-        while self._supervise_until(time.time() + POLL_INTERVAL_SECONDS):
-            with contextlib.suppress(OSError):
-                page = connection.fetch_json(
-                    "POST", path, read_admin_key(cluster), {"limit": count}
-                )
-                if len(page["memories"]) == count:
-                    return (
-                        max(int(each["text"]) for each in page["memories"]) + START_MARGIN_SECONDS
-                    )
-        return None
+    def _check_vector_ids(self, sample: VectorIdSample) -> None:
+        """Waits until the replica has rebuilt its index, and compares `sample` with it."""
+        while self._pause():
+            with contextlib.suppress(OSError):  # The replica is still starting.
+                status = sample.connection.fetch_json("GET", "/v1/status", sample.api_key)
+                if status["state"] == "ready" and not status["rebuild"]:
+                    self.vector_id_checks.append(sample.compare_again())
+                    return
+
+    def _pause(self) -> bool:
+        return self._supervise_until(time.time() + POLL_INTERVAL_SECONDS)
 
     def _inject_fault(self, fault: Fault, end_time: float) -> None:
         if fault.kind == "pause":

@@ -53,7 +53,7 @@ def run_generator(
         raise RuntimeError(f"{output_file.name}: the generator's status is {process.returncode}")
 
 
-def kill_on_event(process: "subprocess.Popen[bytes]", event: threading.Event) -> None:
+def kill_on_event(process: "subprocess.Popen[Any]", event: threading.Event) -> None:
     event.wait()
     process.kill()
 

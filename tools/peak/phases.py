@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from tools.peak.plan import Fault, Member
 from tools.peak.replica_report import ReplicaReport
-from tools.peak.sampler import MACHINE_STATES, Sample
+from tools.peak.sampler import MACHINE_STATES, SHARD_PHASES, Sample
 
 # The CPU time in which a replica could apply one entry; see README.md.
 MIN_APPLY_SECONDS = 10.8e-6
@@ -175,6 +175,29 @@ def measure_application(
         return replica.find_time(start_time, lambda sample: sample["applied_entries"] >= target)
 
     return Phase(name, start_time, [(replica, find_time(replica)) for replica in replicas])
+
+
+def measure_growth(
+    replicas: list[Replica], new_replicas: list[Replica], start_time: float
+) -> list[Phase]:
+    """Returns when the new replicas had caught up, and when all had reached each later phase."""
+
+    def find_phase_time(replica: Replica, name: str) -> float:
+        # The parent's phase is `complete` too, so only the samples of a child count.
+        depth = min(each["shard_depth"] for each in replica.report.progress if each["shard_phase"])
+        return replica.find_time(
+            start_time,
+            lambda each: (
+                each["shard_depth"] > depth and each["shard_phase"] > SHARD_PHASES.index(name)
+            ),
+        )
+
+    def measure_phase(name: str) -> Phase:
+        times = [(replica, find_phase_time(replica, name)) for replica in replicas]
+        return Phase(f"Growth, until {name}", start_time, times)
+
+    times = [(replica, replica.find_time(start_time, lambda _: True)) for replica in new_replicas]
+    return [Phase("Growth, until ready", start_time, times), *map(measure_phase, SHARD_PHASES[1:])]
 
 
 def measure_recovery(fault: Fault, replicas: list[Replica], traffic_start_time: float) -> Phase:

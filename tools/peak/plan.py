@@ -68,11 +68,15 @@ class Plan:
     tuning: list[str]
     faults: list[Fault]
     generator_options: list[str]
+    new_members: list[Member] = dataclasses.field(default_factory=list)
+    """The replicas that a growth adds."""
+    growth_start_seconds: float = 0
 
     @classmethod
     def load(cls, path: Path) -> Self:
         fields = json.loads(path.read_text())
-        fields["members"] = [Member(**member) for member in fields["members"]]
+        for name in ("members", "new_members"):
+            fields[name] = [Member(**member) for member in fields.get(name, [])]
         fields["faults"] = [Fault(**fault) for fault in fields["faults"]]
         return cls(**fields)
 
@@ -93,7 +97,7 @@ class Plan:
 
     def check_faults(self, faults: list[Fault]) -> None:
         for fault in faults:
-            if not any(map(fault.affects_member, self.members)):
+            if not any(map(fault.affects_member, self.members + self.new_members)):
                 raise ValueError(f"the target of fault {fault} is no replica, region or shard")
 
 
@@ -108,6 +112,19 @@ def compute_tuning(memory_count: int, overrides: list[str]) -> list[str]:
     values = {"history_retention_seconds": str(retention_seconds)}
     values |= dict(override.split("=", 1) for override in overrides)
     return [f"{key}={value}" for key, value in values.items()]
+
+
+def predict_new_members(members: list[Member], hosts: list[str]) -> list[Member]:
+    """Returns the replicas that `cluster grow --all` adds to `members`, one on each of `hosts`."""
+    if len(hosts) != len(members):
+        raise SystemExit(f"--new-hosts has {len(hosts)} hosts, but must have {len(members)}")
+    new_members = []
+    for member, host in zip(members, hosts, strict=True):
+        number = int(member.name.rpartition("-")[2]) + len(members) // REGION_COUNT
+        parts = urlsplit(member.url)
+        url = f"{parts.scheme}://{host}:{(parts.port or 0) + 2 * len(members)}"
+        new_members.append(Member(f"{member.region}-{number}", member.region, member.shard_id, url))
+    return new_members
 
 
 def create_cluster(binary: Path, directory: Path, *options: str) -> list[Member]:

@@ -33,8 +33,8 @@ class ReplicaProcess:
     def poll_exit_status(self) -> int | None:
         return self._process.poll()
 
-    def create_sampler(self, url: str) -> Sampler:
-        return Sampler(lambda: self._process.pid, url, self._ca_file, self.data_directory)
+    def create_sampler(self, url: str, api_key: str = "") -> Sampler:
+        return Sampler(lambda: self._process.pid, url, self._ca_file, self.data_directory, api_key)
 
 
 @contextlib.contextmanager

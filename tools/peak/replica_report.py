@@ -14,8 +14,8 @@ from tools.peak.sampler import Sample
 SUFFIX = ".replica.xz"
 # The samples keep the series that the summary prints.
 KEPT_SERIES = re.compile(
-    r"time$|cpu_seconds$|steal_seconds$|anonymous_bytes$|thread |disk_(read|written|flushes)|stored "
-    r"|requests_total|request_errors_total|device_read|memory_used|cache_capacity"
+    r"time$|cpu_seconds$|steal_seconds$|anonymous_bytes$|thread |disk_(read|written|flushes)"
+    r"|stored |requests_total|request_errors_total|device_read|memory_used|cache_capacity"
     r"|run_queue (request|commit|peer)|write_calls commit|network_|major_faults|replication_.*bytes"
     r'|request_duration_seconds_bucket.*"(search|add)"'
 )
@@ -32,13 +32,23 @@ class ReplicaReport:
     core_count: int = 0
     processor: str = ""
     unexpected_exits: list[tuple[float, int]] = field(default_factory=list)
+    vector_id_checks: list[tuple[int, int]] = field(default_factory=list)
+    shard_id: str = ""
+    """The shard that the replica served last. Release 0.4.0 reports none."""
     warning_counts: dict[str, int] = field(default_factory=dict)
     """The most frequent warnings and errors of the log, with `N` for each number."""
     last_log_lines: list[str] = field(default_factory=list)
 
     @classmethod
     def from_sample_file(cls, sample_file: Path) -> Self:
-        return cls(read_lines(sample_file), read_lines(sample_file.with_suffix(".progress")))
+        samples, progress = (
+            read_lines(sample_file),
+            read_lines(sample_file.with_suffix(".progress")),
+        )
+        shard_ids = re.findall(
+            r'shard_info{shard="(\w+)"', " ".join(samples[-1] if samples else [])
+        )
+        return cls(samples, progress, shard_id="".join(shard_ids))
 
     @classmethod
     def load(cls, path: Path) -> Self:

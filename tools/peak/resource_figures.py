@@ -47,11 +47,13 @@ def format_resources(replicas: list[list[Sample]], write_rate: float) -> dict[st
     flush_rate = sum(each["disk_flushes"] for each in rates)
     caches = [min(each.get("cache_capacity_bytes", 0) for each in samples) for samples in replicas]
     uncounted = [max(map(sum_uncounted, samples)) for samples in replicas]
+    stored = [sum_values(samples[-1], "stored ") / 1e9 for samples in replicas]
     return {
         "Commits / device flushes of all replicas, per write": (
             f"{commit_rate / write_rate:.2f} / {flush_rate / write_rate:.2f}"
         ),
         "*Least / median / most of the replicas:*": "",
+        "Stored at the end, GB": format_spread(stored, 1),
         "Commits a second": format_rate("write_calls commit", WRITE_CALLS_PER_COMMIT),
         "Written to the disk, MB/s": format_rate("disk_written_bytes", 1e6),
         "Entries received, MB/s": format_rate("replication_received_bytes_total", 1e6, 1),

@@ -17,6 +17,7 @@ TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 # The columns of the first line of /proc/stat.
 MACHINE_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 PROGRESS_METRICS = ("ready", "applied_entries", "replication_lag_entries", "index_backlog_ratio")
+SHARD_PHASES = ("proposed", "activated", "detached", "complete")
 
 Sample = dict[str, float]
 
@@ -29,8 +30,15 @@ class Sampler:
     """
 
     def __init__(
-        self, get_process_id: Callable[[], int], url: str, ca_file: Path, data_directory: Path
+        self,
+        get_process_id: Callable[[], int],
+        url: str,
+        ca_file: Path,
+        data_directory: Path,
+        api_key: str = "",
     ) -> None:
+        """With an `api_key`, the progress also has the phase of a split."""
+        self._api_key = api_key
         self._get_process_id = get_process_id
         self._connection = ReplicaConnection(url, ca_file, timeout_seconds=2)
         self._data_directory = data_directory
@@ -70,6 +78,11 @@ class Sampler:
         progress["unreachable_peer_count"] = links.count(0)
         with contextlib.suppress(OSError):
             progress["cpu_seconds"] = read_cpu_seconds(self._process)
+        if metrics and self._api_key:
+            with contextlib.suppress(OSError):
+                status = self._connection.fetch_json("GET", "/v1/status", self._api_key)
+                progress["shard_depth"] = len(status["shard_id"]) - 1
+                progress["shard_phase"] = SHARD_PHASES.index(status["shard_phase"]) + 1
         return progress | read_machine_seconds()
 
     def _read_process(self) -> Sample:

@@ -8,6 +8,7 @@ from typing import Any
 from tools.peak import replica_report
 from tools.peak.caller_figures import Results, format_caller_figures, merge_timelines, sum_results
 from tools.peak.generator import TIMELINE_KINDS
+from tools.peak.plan import Plan
 from tools.peak.replica_figures import format_replica_figures, sum_rates
 from tools.peak.replica_report import ReplicaReport
 from tools.peak.sampler import Sample
@@ -75,3 +76,18 @@ class Run:
                 example for report in self.generators for example in report["wrong_examples"]
             ]
             raise SystemExit("\n".join([f"{wrong_count} wrong answers, such as:", *examples[:10]]))
+
+    def print_vector_id_checks(self, plan: Plan) -> None:
+        """Fails unless each deleted index was rebuilt, with its sampled vector ids unchanged."""
+        faults = [fault for fault in plan.faults if fault.kind == "delete-index"]
+        members = plan.members + plan.new_members
+        expected_count = sum(fault.affects_member(each) for fault in faults for each in members)
+        checks = [check for report in self.replicas.values() for check in report.vector_id_checks]
+        if not expected_count:
+            return
+        compared_count, changed_count = (sum(check[index] for check in checks) for index in (0, 1))
+        print(f"{compared_count} vector ids were compared after {len(checks)} rebuilds")
+        if changed_count:
+            raise SystemExit(f"{changed_count} vector ids have changed")
+        if len(checks) < expected_count or not all(count for count, _ in checks):
+            raise SystemExit(f"not all of the {expected_count} rebuilds have compared a vector id")

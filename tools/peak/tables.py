@@ -1,6 +1,7 @@
 """Prints where the time of a run went, as Markdown tables."""
 
 import collections
+import dataclasses
 import math
 import statistics
 
@@ -12,6 +13,7 @@ from tools.peak.phases import (
     explain_outlier,
     format_time_parts,
     measure_application,
+    measure_growth,
     measure_recovery,
     measure_start,
 )
@@ -27,6 +29,13 @@ MIN_REQUEST_US, MIN_COPY_US, MIN_DEVICE_READ_US = 53, 3.2, 10
 AFTERMATH_SECONDS = 60
 WORST_WINDOW_SECONDS = 10
 LISTED_WARNING_COUNT = 8
+AVAILABILITY_HEADER = [
+    "Event",
+    "Seconds",
+    "Failed or over 1 s",
+    "Without `behind_token`",
+    f"The worst {WORST_WINDOW_SECONDS} s",
+]
 
 
 def print_table(header: list[str], rows: list[list[str]]) -> None:
@@ -45,12 +54,14 @@ def print_columns(title: str, columns: dict[str, dict[str, str]]) -> None:
 class Tables:
     def __init__(self, run: Run, plan: Plan) -> None:
         self._run, self._plan = run, plan
-        host_counts = collections.Counter(member.host for member in plan.members)
-        self._replicas = [
-            Replica(member, run.replicas[member.name], host_counts[member.host])
-            for member in plan.members
-            if member.name in run.replicas
-        ]
+        members = plan.members + plan.new_members
+        host_counts = collections.Counter(member.host for member in members)
+        self._replicas: list[Replica] = []
+        """Each has the shard that it served last."""
+        for member in members:
+            if report := run.replicas.get(member.name):
+                last = dataclasses.replace(member, shard_id=report.shard_id or member.shard_id)
+                self._replicas.append(Replica(last, report, host_counts[member.host]))
 
     def print_machines(self) -> None:
         plan, reports = self._plan, self._run.generators
@@ -60,7 +71,8 @@ class Tables:
         }
         print(
             f"{plan.memory_count:,} memories in {plan.count_shards()} shards, with"
-            f" {len(plan.members)} replicas, of which {len(self._replicas)} have reported."
+            f" {len(plan.members + plan.new_members)} replicas,"
+            f" of which {len(self._replicas)} have reported."
         )
         for (core_count, processor), count in collections.Counter(kinds.values()).items():
             print(f"{count} machines have {core_count} cores of {processor}.")
@@ -130,9 +142,14 @@ class Tables:
         converged_time = end_time + max(
             each.get("convergence_seconds", 0) for each in run.generators
         )
+        new_names = {member.name for member in self._plan.new_members}
+        new = [replica for replica in replicas if replica.member.name in new_names]
+        initial = [replica for replica in replicas if replica.member.name not in new_names]
+        growth_time = run.start_time + self._plan.growth_start_seconds
         phases = [
-            measure_start(replicas),
-            measure_application("Load", replicas, load_start_time, run.start_time),
+            measure_start(initial),
+            measure_application("Load", initial, load_start_time, run.start_time),
+            *(measure_growth(replicas, new, growth_time) if new else []),
             *recoveries,
             measure_application("After the last write", replicas, end_time, converged_time + 1),
         ]
@@ -143,11 +160,12 @@ class Tables:
             recovered_at = max((time for _, time in recovery.finish_times), default=math.inf)
             end = min(recovered_at - run.start_time + AFTERMATH_SECONDS, run.duration_seconds)
             rows.append(
-                self._measure_availability(fault, range(int(fault.start_seconds), math.ceil(end)))
+                self._measure_availability(
+                    str(fault), range(int(fault.start_seconds), math.ceil(end))
+                )
             )
         if rows:
-            header = ["Fault", "Seconds", "Failed or over 1 s", "Without `behind_token`"]
-            print_table([*header, f"The worst {WORST_WINDOW_SECONDS} s"], rows)
+            print_table(AVAILABILITY_HEADER, rows)
 
     def _print_recovery_resources(self, recoveries: list[Phase]) -> None:
         """Each column covers the affected replicas, between the samples around the recovery."""
@@ -163,7 +181,7 @@ class Tables:
             columns[phase.name] = format_resources(replicas, write_rate)
         print_columns("", columns)
 
-    def _measure_availability(self, fault: Fault, window: range) -> list[str]:
+    def _measure_availability(self, event: str, window: range) -> list[str]:
         """`behind_token` refuses the sessions whose writes only the lost replicas have."""
         seconds = [
             self._run.sum_window(range(each, each + 1), "searches", "writes") for each in window
@@ -177,12 +195,23 @@ class Tables:
         )
         worst = sum_results(seconds[worst_start : worst_start + WORST_WINDOW_SECONDS])
         return [
-            str(fault),
+            event,
             f"{window.start} to {window.stop}",
             format_share(total.count_slow(), total),
             format_share(total.count_slow() - total.failure_counts["BehindToken"], total),
             f"{format_share(worst.count_slow(), worst)}, from {window.start + worst_start}",
         ]
+
+    def print_growth(self, events: list[tuple[float, str]]) -> None:
+        """Prints the output of `cluster grow`, and the availability while it ran."""
+        if not events:
+            return
+        print()
+        for time, text in events:
+            print(f"- Second {time - self._run.start_time:.0f}: `{text[:160]}`")
+        start = int(self._plan.growth_start_seconds)
+        end = min(math.ceil(events[-1][0] - self._run.start_time), self._run.duration_seconds)
+        print_table(AVAILABILITY_HEADER, [self._measure_availability("Growth", range(start, end))])
 
     def print_incidents(self) -> None:
         counts: collections.Counter[str] = collections.Counter()

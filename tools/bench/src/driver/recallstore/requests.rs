@@ -13,7 +13,9 @@ use serde_json::value::RawValue;
 use super::RecallstoreTarget;
 use super::client_pool::ClientPool;
 use super::convergence::wait_for_all_shards;
-use crate::driver::{Acknowledgement, Answer, Counters, Driver, Hit, OperationError, Position, Route, Write};
+use crate::driver::{
+    Acknowledgement, Answer, Counters, Driver, Hit, OperationError, Position, Route, Write,
+};
 use crate::workload::{Content, Query};
 
 pub struct RecallstoreDriver {
