@@ -50,9 +50,11 @@ pub struct ClientOptions {
     pub overload_retry_count: u32,
     /// How long a failed or silent replica is avoided at first.
     pub avoidance_period: Duration,
-    /// Whether requests share HTTP/2 connections where the server supports that. Otherwise each
-    /// request in flight needs an HTTP/1.1 connection.
+    /// Whether requests share connections where the server supports that, by HTTP/2 or by the framed
+    /// protocol. Otherwise each request in flight needs an HTTP/1.1 connection.
     pub is_http2_enabled: bool,
+    /// Whether shared connections prefer the framed protocol, which takes less CPU than HTTP/2.
+    pub is_framed_protocol_enabled: bool,
     /// The name of the nearest region. With it, the client loads the shard map and sends each
     /// request straight to a member of its shard, so it must be able to reach the members' URLs.
     /// Without it, the configured replicas forward requests to the other shards.
@@ -74,6 +76,7 @@ impl Default for ClientOptions {
             overload_retry_count: 500,
             avoidance_period: Duration::from_millis(200),
             is_http2_enabled: true,
+            is_framed_protocol_enabled: true,
             region: None,
             balancer_url: None,
         }

@@ -52,12 +52,7 @@ impl EndpointFactory {
 
     pub fn create_endpoint(&self, url: &str) -> Result<Arc<Endpoint>, Error> {
         Ok(Arc::new(Endpoint {
-            pool: ConnectionPool::new(
-                url,
-                self.options.balancer_url.as_deref(),
-                self.authorities.as_ref(),
-            )?
-            .into(),
+            pool: ConnectionPool::new(url, self.authorities.as_ref(), &self.options)?.into(),
             is_http2_enabled: self.options.is_http2_enabled,
             concurrency_limits: Default::default(),
             health: RequestClass::ALL.map(|class| Mutex::new(Health::new(class, &self.options))),

@@ -1,4 +1,4 @@
-//! Scenarios on clusters of real `recallstore serve` processes, through plain HTTP.
+//! Scenarios on clusters of real `recallstore serve` processes, through plain HTTP or raw frames.
 
 mod access;
 mod certificates;
@@ -11,6 +11,7 @@ mod erasure;
 mod errors;
 mod faults;
 mod forwarding;
+mod framed;
 mod isolation;
 mod keys;
 mod keywords;

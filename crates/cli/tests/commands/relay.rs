@@ -20,9 +20,9 @@ pub fn run_through_relay(
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (address, has_exited) = (listener.local_addr().unwrap(), AtomicBool::new(false));
     let relay_connection = |client: TcpStream| {
-        // Declining HTTP/2 makes the command send its headers as text.
+        // Declining the framed protocol and HTTP/2 makes the command send its headers as text.
         let mut method = [0; 3];
-        if client.peek(&mut method).is_ok() && method == *b"PRI" {
+        if client.peek(&mut method).is_ok() && [b"\xffre", b"PRI"].contains(&&method) {
             return;
         }
         let server = TcpStream::connect(cluster["r1-1"].address).unwrap();

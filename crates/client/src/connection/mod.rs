@@ -1,9 +1,10 @@
-//! The connections to one replica: HTTP/2 where the server has it, and HTTP/1.1 otherwise.
+//! The connections to one replica: the framed protocol, or else HTTP/2, or else HTTP/1.1.
 
 mod base_url;
 mod connector;
 mod http1;
 mod http2;
+mod shared;
 
 use std::io;
 use std::sync::Arc;
@@ -15,34 +16,38 @@ use http::{HeaderValue, Uri, header};
 use hyper::body::Incoming;
 use parking_lot::Mutex;
 use recallstore_api::message::{Request, ResponseHead};
+use recallstore_framed::{PREFACE, SendError};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 
 use self::base_url::BaseUrl;
 pub(crate) use self::connector::Authorities;
-use self::connector::{Connector, Protocol};
+use self::connector::{Connector, Protocol, Stream};
 use self::http1::{Http1Connection, Http1Pool};
-use self::http2::{ConnectResult, Http2Pool, Http2Stream, StreamSlot};
+use self::http2::Http2Sender;
+use self::shared::{ConnectResult, Sender, SharedPool, StreamSlot};
 use crate::token::split_token_header;
-use crate::{Error, Failure};
+use crate::{ClientOptions, Error, Failure};
 
 /// Shorter than the idle timeouts of common load balancers and NAT gateways.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Later requests join a shared connection that is being opened, so TCP's own backoff would delay
 /// them long after a partition has healed.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
-/// How long HTTP/2 is not tried after a server has declined it.
+/// How long no shared connection is tried after a server has accepted only HTTP/1.1.
 const FALLBACK_DURATION: Duration = Duration::from_secs(60);
 
 /// Carries one request.
 pub(crate) enum Connection {
     Http1(Http1Connection),
-    Http2(Http2Stream),
+    Shared(Sender, StreamSlot),
 }
 
 /// The unread part of a response.
 pub(crate) enum ResponseBody {
     Http1 { frames: Incoming, connection: Http1Connection },
     Http2 { frames: h2::RecvStream, _slot: StreamSlot },
+    Framed { frames: recallstore_framed::ResponseBody, _slot: StreamSlot },
 }
 
 struct TransportError {
@@ -57,6 +62,12 @@ impl TransportError {
     }
 }
 
+impl From<SendError> for TransportError {
+    fn from(error: SendError) -> Self {
+        Self::new(error.was_sent, error)
+    }
+}
+
 pub(crate) struct ConnectionPool {
     pub url: String,
     scheme: Scheme,
@@ -65,7 +76,8 @@ pub(crate) struct ConnectionPool {
     path_prefix: String,
     connector: Connector,
     http1: Http1Pool,
-    http2: Http2Pool,
+    shared: SharedPool,
+    offers_framed_protocol: bool,
     /// Until this time, all requests use HTTP/1.1.
     fallback_end: Mutex<Option<Instant>>,
 }
@@ -73,22 +85,24 @@ pub(crate) struct ConnectionPool {
 impl ConnectionPool {
     pub fn new(
         url: &str,
-        balancer_url: Option<&str>,
         tls: Option<&Authorities>,
+        options: &ClientOptions,
     ) -> Result<Self, Error> {
         let reject_url = |reason: &str| Error::InvalidArgument(format!("URL {url:?} {reason}"));
         let reject_syntax = || reject_url(&format!("must be {}", base_url::SYNTAX));
         let BaseUrl { server: parsed_url, path_prefix } =
-            BaseUrl::resolve(url, balancer_url).ok_or_else(reject_syntax)?;
+            BaseUrl::resolve(url, options.balancer_url.as_deref()).ok_or_else(reject_syntax)?;
         Ok(Self {
             url: url.trim_end_matches('/').to_owned(),
             scheme: if parsed_url.uses_tls { Scheme::HTTPS } else { Scheme::HTTP },
             host_header: parsed_url.authority.as_str().parse().map_err(|_| reject_syntax())?,
             connector: Connector::new(&parsed_url, tls).map_err(reject_url)?,
             authority: parsed_url.authority,
+            // Only an HTTP proxy removes a prefix.
+            offers_framed_protocol: options.is_framed_protocol_enabled && path_prefix.is_empty(),
             path_prefix,
             http1: Http1Pool::default(),
-            http2: Http2Pool::default(),
+            shared: SharedPool::default(),
             fallback_end: Mutex::default(),
         })
     }
@@ -99,11 +113,13 @@ impl ConnectionPool {
 
     pub async fn acquire_connection(
         self: &Arc<Self>,
-        allows_http2: bool,
+        allows_sharing: bool,
     ) -> Result<Connection, Failure> {
         let build_failure = |cause| self.build_failure(TransportError { was_sent: false, cause });
-        if allows_http2 && let Some(stream) = self.acquire_stream().await.map_err(build_failure)? {
-            return Ok(Connection::Http2(stream));
+        if allows_sharing
+            && let Some(connection) = self.acquire_stream().await.map_err(build_failure)?
+        {
+            return Ok(connection);
         }
         if let Some(connection) = self.http1.take_connection() {
             return Ok(Connection::Http1(connection));
@@ -118,25 +134,47 @@ impl ConnectionPool {
         connection: Connection,
         request: Request,
     ) -> Result<(ResponseHead, ResponseBody), Failure> {
-        let build_failure = |error| self.build_failure(error);
-        let mut request = convert_request(request, &self.path_prefix).map_err(build_failure)?;
-        let response = match connection {
-            Connection::Http1(mut connection) => {
-                request.headers_mut().insert(header::HOST, self.host_header.clone());
-                let response = connection.send_request(request).await.map_err(build_failure)?;
-                response.map(|frames| ResponseBody::Http1 { frames, connection })
+        let result = match connection {
+            Connection::Shared(Sender::Framed(connection), slot) => {
+                let result = slot.wait_for_response(connection.send_request(&request)).await;
+                let (head, frames) = result.map_err(|error| self.build_failure(error.into()))?;
+                return Ok((head, ResponseBody::Framed { frames, _slot: slot }));
             }
-            Connection::Http2(mut stream) => {
-                let mut parts = std::mem::take(request.uri_mut()).into_parts();
-                parts.scheme = Some(self.scheme.clone());
-                parts.authority = Some(self.authority.clone());
-                *request.uri_mut() = Uri::from_parts(parts).expect("the URI has all its parts");
-                let response = stream.send_request(request).await.map_err(build_failure)?;
-                response.map(|frames| ResponseBody::Http2 { frames, _slot: stream.slot })
+            Connection::Shared(Sender::Http2(sender), slot) => {
+                Box::pin(self.send_http2_request(sender, slot, request)).await
+            }
+            Connection::Http1(connection) => {
+                Box::pin(self.send_http1_request(connection, request)).await
             }
         };
-        let (head, body) = response.into_parts();
+        let (head, body) = result.map_err(|error| self.build_failure(error))?.into_parts();
         Ok((ResponseHead::from_http(&head), body))
+    }
+
+    async fn send_http1_request(
+        &self,
+        mut connection: Http1Connection,
+        request: Request,
+    ) -> Result<http::Response<ResponseBody>, TransportError> {
+        let mut request = convert_request(request, &self.path_prefix)?;
+        request.headers_mut().insert(header::HOST, self.host_header.clone());
+        let response = connection.send_request(request).await?;
+        Ok(response.map(|frames| ResponseBody::Http1 { frames, connection }))
+    }
+
+    async fn send_http2_request(
+        &self,
+        mut sender: Http2Sender,
+        slot: StreamSlot,
+        request: Request,
+    ) -> Result<http::Response<ResponseBody>, TransportError> {
+        let mut request = convert_request(request, &self.path_prefix)?;
+        let mut parts = std::mem::take(request.uri_mut()).into_parts();
+        parts.scheme = Some(self.scheme.clone());
+        parts.authority = Some(self.authority.clone());
+        *request.uri_mut() = Uri::from_parts(parts).expect("the URI has all its parts");
+        let response = slot.wait_for_response(sender.send_request(request)).await?;
+        Ok(response.map(|frames| ResponseBody::Http2 { frames, _slot: slot }))
     }
 
     /// Reads all of `body`, and makes its connection or stream available again.
@@ -156,6 +194,9 @@ impl ConnectionPool {
         let result = match body {
             ResponseBody::Http1 { frames, connection } => connection.read_chunk(frames).await,
             ResponseBody::Http2 { frames, .. } => http2::read_chunk(frames).await,
+            ResponseBody::Framed { frames, .. } => {
+                frames.read_chunk().await.map_err(io::Error::other)
+            }
         };
         result.map_err(|cause| self.build_failure(TransportError { was_sent: true, cause }))
     }
@@ -170,16 +211,16 @@ impl ConnectionPool {
     }
 
     /// Returns `None` if the server speaks only HTTP/1.1.
-    async fn acquire_stream(self: &Arc<Self>) -> io::Result<Option<Http2Stream>> {
+    async fn acquire_stream(self: &Arc<Self>) -> io::Result<Option<Connection>> {
         let now = Instant::now();
         if Some(now) < *self.fallback_end.lock() {
             return Ok(None);
         }
-        let slot = self.http2.reserve_stream(now, |result_sender| {
+        let slot = self.shared.reserve_stream(now, |result_sender| {
             let pool = self.clone();
             // The handshake has its own task, so that it outlives an abandoned request.
             tokio::spawn(async move {
-                let result = timeout(CONNECT_TIMEOUT, pool.open_http2_connection()).await;
+                let result = timeout(CONNECT_TIMEOUT, pool.open_shared_connection()).await;
                 let result = result.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
                 if matches!(result, Ok(None)) {
                     *pool.fallback_end.lock() = Some(Instant::now() + FALLBACK_DURATION);
@@ -187,27 +228,57 @@ impl ConnectionPool {
                 result_sender.send_replace(Some(result));
             });
         });
-        slot.wait_until_open().await
+        Ok(slot.wait_until_open().await?.map(|sender| Connection::Shared(sender, slot)))
     }
 
     async fn open_http1_connection(&self) -> io::Result<Http1Connection> {
-        let (stream, _) = self.connector.open_stream(false).await?;
+        let (stream, _) = self.connector.open_stream(&[]).await?;
         Http1Connection::from_stream(stream).await
     }
 
-    async fn open_http2_connection(&self) -> ConnectResult {
-        let (stream, protocol) = self.connector.open_stream(true).await?;
-        if protocol == Protocol::Http1 {
-            self.http1.release_connection(Http1Connection::from_stream(stream).await?);
-            return Ok(None);
+    async fn open_shared_connection(&self) -> ConnectResult {
+        const PROTOCOLS: [Protocol; 3] = [Protocol::Framed, Protocol::Http2, Protocol::Http1];
+        let offered = if self.offers_framed_protocol { &PROTOCOLS } else { &PROTOCOLS[1..] };
+        let (mut stream, mut protocol) = self.connector.open_stream(offered).await?;
+        if protocol.is_none() && self.offers_framed_protocol {
+            if exchange_prefaces(&mut stream).await.unwrap_or(false) {
+                protocol = Some(Protocol::Framed);
+            } else {
+                (stream, _) = self.connector.open_stream(offered).await?;
+            }
         }
-        let (sender, mut driver) = http2::perform_handshake(stream).await?;
-        if protocol == Protocol::Unknown && !http2::probe_server(&mut driver).await {
-            return Ok(None);
+        match protocol {
+            Some(Protocol::Framed) => {
+                let (connection, driver) = recallstore_framed::Connection::new(stream);
+                tokio::spawn(driver);
+                Ok(Some(Sender::Framed(connection)))
+            }
+            Some(Protocol::Http1) => {
+                self.http1.release_connection(Http1Connection::from_stream(stream).await?);
+                Ok(None)
+            }
+            Some(Protocol::Http2) | None => {
+                let (sender, mut driver) = http2::perform_handshake(stream).await?;
+                if protocol.is_none() && !http2::probe_server(&mut driver).await {
+                    return Ok(None);
+                }
+                tokio::spawn(driver);
+                Ok(Some(Sender::Http2(sender)))
+            }
         }
-        tokio::spawn(driver);
-        Ok(Some(sender))
     }
+}
+
+/// Returns whether the server of a `stream` without TLS has the framed protocol.
+async fn exchange_prefaces(stream: &mut Box<dyn Stream>) -> io::Result<bool> {
+    stream.write_all(PREFACE).await?;
+    // An HTTP/2 server can send fewer bytes than a preface has, and then wait.
+    if stream.read_u8().await? != PREFACE[0] {
+        return Ok(false);
+    }
+    let mut rest = [0; PREFACE.len() - 1];
+    stream.read_exact(&mut rest).await?;
+    Ok(rest == PREFACE[1..])
 }
 
 fn convert_request(

@@ -23,16 +23,19 @@ fn create_acceptor(supports_http2: bool) -> (TlsAcceptor, String) {
 }
 
 /// Returns a replica and its client for HTTP/1.1 and HTTP/2, without and with TLS.
-fn start_each_protocol() -> impl Iterator<Item = (MockReplica, Client, Version)> {
+fn start_each_protocol(
+    is_framed_protocol_enabled: bool,
+) -> impl Iterator<Item = (MockReplica, Client, Version)> {
     let cases =
         [Version::HTTP_11, Version::HTTP_2].map(|version| [(version, false), (version, true)]);
-    cases.into_iter().flatten().map(|(version, uses_tls)| {
+    cases.into_iter().flatten().map(move |(version, uses_tls)| {
         let supports_http2 = version == Version::HTTP_2;
         let (acceptor, certificate) = create_acceptor(supports_http2);
         let replica =
             MockReplica::start_with_protocols(uses_tls.then_some(acceptor), supports_http2);
         let options = ClientOptions {
             ca_certificates_pem: Some(certificate.into()),
+            is_framed_protocol_enabled,
             ..build_untimed_options()
         };
         let client = Client::new([&replica.url], "key", options).unwrap();
@@ -42,7 +45,7 @@ fn start_each_protocol() -> impl Iterator<Item = (MockReplica, Client, Version)>
 
 #[tokio::test]
 async fn requests_use_the_protocol_of_the_server_and_reuse_their_connection() {
-    for (mut replica, client, version) in start_each_protocol() {
+    for (mut replica, client, version) in start_each_protocol(true) {
         let mut connection_counts = Vec::new();
         // The long token makes the response span several reads.
         for token in ["a".to_owned(), "b".repeat(5 << 20), "c".to_owned()] {
@@ -59,7 +62,9 @@ async fn requests_use_the_protocol_of_the_server_and_reuse_their_connection() {
 
 #[tokio::test]
 async fn stalled_and_abandoned_requests_share_few_connections() {
-    for (mut replica, client, _) in start_each_protocol().filter(|case| case.2 == Version::HTTP_2) {
+    for (mut replica, client, _) in
+        start_each_protocol(false).filter(|case| case.2 == Version::HTTP_2)
+    {
         let mut requests = Vec::new();
         for _ in 0..5 {
             let searches = Vec::from_iter((0..50).map(|_| spawn_search(&client.create_session())));

@@ -22,6 +22,8 @@ use crate::sharding::transport::ShardPeer;
 
 /// The limit on a client's target and headers together.
 pub(super) const MAX_HEAD_BYTES: usize = 32 << 10;
+/// The limit on the concurrent requests of one client connection.
+pub(super) const MAX_CONCURRENT_STREAMS: usize = 128;
 
 /// One request, from its arrival until its response has a body.
 pub(super) struct Exchange {

@@ -5,6 +5,7 @@ use futures_util::{StreamExt, stream};
 use recallstore_api::headers::Header;
 use recallstore_api::message::{Request, RequestHead};
 use recallstore_api::routing::hash_assistant;
+use recallstore_framed::STREAM_WINDOW_BYTES;
 use recallstore_model::{ErrorCode, Role, ShardId, ShardRecord, StoreError};
 use recallstore_replica::RequestError;
 
@@ -19,7 +20,7 @@ use super::route::{Parameters, ReadRoute, Route};
 use super::{Api, ApiResult, headers};
 use crate::runtime::queue_delay::check_queue_delay;
 use crate::sharding::router::{RemoteContent, RemoteResponse};
-use crate::sharding::transport::{RemoteBody, STREAM_WINDOW_BYTES};
+use crate::sharding::transport::RemoteBody;
 
 /// Where a request belongs if this replica's shard may not be able to answer it.
 pub(super) enum Destination<'a> {
@@ -146,12 +147,17 @@ pub(super) async fn convert_response(
 ) -> ApiResult {
     // A read that found no memory has succeeded.
     let error_code = response.parse_error_code().filter(|code| *code != ErrorCode::NotFound);
-    let content = match response.content {
-        RemoteContent::Complete(bytes) => Content::Complete(bytes),
-        RemoteContent::Stream(body) => stream_remote_body(Bytes::new(), body, executor).await?,
-    };
-    let mut head = response.head;
+    let RemoteResponse { mut head, content } = response;
     head.headers.remove(Header::Warmup);
+    let content = match content {
+        RemoteContent::Complete(bytes) => Content::Complete(bytes),
+        RemoteContent::Stream(body) => {
+            if let Some(byte_count) = body.total_byte_count() {
+                head.headers.insert_integer(Header::ContentLength, byte_count as u64);
+            }
+            stream_remote_body(Bytes::new(), body, executor).await?
+        }
+    };
     Ok(Response { head, content, error_code })
 }
 

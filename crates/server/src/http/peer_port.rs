@@ -1,4 +1,4 @@
-//! Serves HTTP/2 to other replicas: the requests that they forward, and their own calls.
+//! Serves the framed protocol to other replicas: the requests that they forward, and their own calls.
 
 use std::time::Duration;
 
@@ -7,19 +7,18 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use super::body::RequestBody;
-use super::connection::serve_connection;
+use super::framed::serve_frames;
 use super::response::build_response;
 use super::{Api, ApiResult};
 use crate::peer::PeerStream;
 use crate::runtime::connection_table::ConnectionTable;
 use crate::runtime::event_loops::EventLoops;
-use crate::runtime::write_batching::run_with_batched_writes;
 use crate::sharding::gossip;
 use crate::sharding::transport::{PEER_PATH_PREFIX, ShardPeer};
 
 const INTRODUCTION_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Serves the `streams` whose TLS handshake has selected HTTP/2. `shutdown` has the same meaning as
+/// Serves the `streams` whose TLS handshake has selected the framed protocol. `shutdown` has the same meaning as
 /// for `serve_clients`.
 pub(crate) async fn serve_peers(
     api: &'static Api,
@@ -36,9 +35,7 @@ pub(crate) async fn serve_peers(
             // The dialer runs the same checks, and logs their failure.
             let result = slot.run_until_evicted(timeout(INTRODUCTION_TIMEOUT, exchange)).await;
             if let Some(Ok(Ok(peer))) = result {
-                let serve_stream =
-                    |stream| serve_connection(api, loops, stream, slot, Some(peer), shutdown);
-                run_with_batched_writes(stream, serve_stream).await;
+                serve_frames(api, loops, stream, slot, Some(peer), shutdown).await;
             }
         });
     }

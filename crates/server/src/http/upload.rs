@@ -1,5 +1,6 @@
 //! The body of a request as its protocol delivers it.
 
+use std::future::poll_fn;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use recallstore_model::StoreError;
 use tokio::time::timeout;
 
 use super::ApiResult;
+use super::framed::DeferredUpload;
 use crate::admission::fair_semaphore::FairPermit;
 
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
@@ -21,6 +23,7 @@ pub(super) enum Upload {
         body: Incoming,
         is_http2: bool,
     },
+    Deferred(DeferredUpload),
 }
 
 impl Upload {
@@ -28,6 +31,7 @@ impl Upload {
         match self {
             Self::Complete(bytes) => bytes.is_empty(),
             Self::Http { body, .. } => body.is_end_stream(),
+            Self::Deferred(upload) => upload.remaining_bytes() == 0,
         }
     }
 
@@ -36,6 +40,7 @@ impl Upload {
         match self {
             Self::Complete(bytes) => bytes.len(),
             Self::Http { body, .. } => body.size_hint().lower() as usize,
+            Self::Deferred(upload) => upload.remaining_bytes(),
         }
     }
 
@@ -48,6 +53,7 @@ impl Upload {
     pub async fn read_chunk(&mut self) -> ApiResult<Bytes> {
         match self {
             Self::Complete(bytes) => Ok(std::mem::take(bytes)),
+            Self::Deferred(upload) => Ok(poll_fn(|context| upload.poll_chunk(context)).await),
             Self::Http { body, .. } => match body.frame().await {
                 Some(Ok(frame)) => Ok(frame.into_data().unwrap_or_default()),
                 Some(Err(error)) => {

@@ -9,4 +9,3 @@ pub(crate) mod event_loops;
 pub(crate) mod listener;
 pub(crate) mod queue_delay;
 pub(crate) mod token_waiters;
-pub(crate) mod write_batching;

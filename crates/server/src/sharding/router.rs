@@ -9,17 +9,15 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use http::StatusCode;
-use recallstore_api::headers::Header;
 use recallstore_api::message::{Request, ResponseHead};
 use recallstore_api::routing::compute_failover_order;
+use recallstore_framed::STREAM_WINDOW_BYTES;
 use recallstore_model::{ErrorCode, Member, ReplicaName, ShardRecord, StoreError};
 use recallstore_replica::Replica;
 use smallvec::SmallVec;
 use tokio::time::{Instant, timeout};
 
-use super::transport::{
-    MemberConnection, OpenConnection, RemoteBody, STREAM_WINDOW_BYTES, ShardTransport,
-};
+use super::transport::{MemberConnection, OpenConnection, RemoteBody, ShardTransport};
 
 /// A refusal can take as long as a wait for a token, so a request ends with the first one that
 /// reaches both of these limits. A count alone would let one region's members hide all others.
@@ -43,7 +41,10 @@ pub(crate) enum RemoteContent {
 
 impl RemoteResponse {
     pub fn get_content_length(&self) -> Option<usize> {
-        self.head.headers.get_integer(Header::ContentLength)?.try_into().ok()
+        match &self.content {
+            RemoteContent::Complete(bytes) => Some(bytes.len()),
+            RemoteContent::Stream(body) => body.total_byte_count(),
+        }
     }
 
     /// Returns the code in the body of an error response.
@@ -143,9 +144,12 @@ impl ShardRouter {
             }
             Ok(Attempt::Unanswered(failure))
         };
-        let (head, body) = match connection.send_request(request.clone()).await {
+        let (head, body) = match connection.send_request(request).await {
             Ok(response) => response,
-            Err(error) => return report_failure(&error, error.was_sent),
+            Err(error) => {
+                let cause = format!("its connection ended before a response ({error})");
+                return report_failure(&cause, error.was_sent);
+            }
         };
         let mut response = RemoteResponse { head, content: RemoteContent::Stream(body) };
         let is_small =

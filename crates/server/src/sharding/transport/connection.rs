@@ -4,7 +4,6 @@
 //! member that was paused or cut off earlier goes elsewhere, instead of getting an unknown outcome.
 //! A connection that misses a ping is dropped, which fails its requests.
 
-use std::fmt;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -13,25 +12,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use futures_util::FutureExt;
-use h2::client::SendRequest;
-use h2::{Ping, PingPong, Reason, RecvStream};
-use http::header;
 use recallstore_api::message::{Request, ResponseHead};
+use recallstore_framed::{Connection, ResponseBody, SendError};
 use recallstore_model::ReplicaName;
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use super::ShardHandshaker;
 use crate::peer::connector::Connector;
-use crate::runtime::write_batching::run_with_batched_writes;
 
-/// Bounds the data of one response that waits here for its reader.
-pub(crate) const STREAM_WINDOW_BYTES: usize = 2 << 20;
-/// It is so large that responses with slow readers do not stop the others.
-const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
-/// Most responses then arrive as one frame, which needs no copy.
-const MAX_FRAME_BYTES: u32 = 256 << 10;
 /// A connection in use is pinged at this interval. An unused one is pinged before its next use.
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// A member that needs longer for a ping or for a connection counts as unreachable.
@@ -46,7 +35,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 enum Status {
     /// The connection is closed or idle.
     Unconfirmed,
-    Open(SendRequest<Bytes>),
+    Open(Connection),
     /// The last ping or connection failed for this cause.
     Failed(Arc<str>),
 }
@@ -172,27 +161,16 @@ impl MemberConnection {
         };
         let result: Result<_> = wait_for_connection.await;
         let stream = result.inspect_err(|_| connector.record_handshake_failure())?;
-        run_with_batched_writes(stream, |stream| self.run_http2(stream)).await
-    }
-
-    async fn run_http2(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> Result<()> {
-        let mut builder = h2::client::Builder::new();
-        (builder.enable_push(false).max_frame_size(MAX_FRAME_BYTES))
-            .initial_window_size(STREAM_WINDOW_BYTES as u32)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            // The late frames of one tenant's cancelled requests must not close the connection.
-            .max_local_error_reset_streams(None);
-        let (sender, mut driver) = builder.handshake(stream).await?;
-        let pings = driver.ping_pong().expect("this is the first call");
+        let (sender, driver) = Connection::new(stream);
         tokio::select! {
             biased;
-            _ = driver => Ok(()),
-            result = self.send_pings(sender, pings) => result,
+            () = driver => Ok(()),
+            result = self.send_pings(sender) => result,
         }
     }
 
     /// Returns `Ok` after the `IDLE_TIMEOUT`, or if the connection has closed.
-    async fn send_pings(&self, sender: SendRequest<Bytes>, mut pings: PingPong) -> Result<()> {
+    async fn send_pings(&self, sender: Connection) -> Result<()> {
         self.status.send_replace(Status::Open(sender.clone()));
         loop {
             sleep(PING_INTERVAL).await;
@@ -204,10 +182,10 @@ impl MemberConnection {
                     return Ok(());
                 }
             }
-            match timeout(SILENCE_TIMEOUT, pings.ping(Ping::opaque())).await {
-                Ok(Ok(_)) if is_idle => _ = self.status.send_replace(Status::Open(sender.clone())),
-                Ok(Ok(_)) => {}
-                Ok(Err(_)) => return Ok(()),
+            match timeout(SILENCE_TIMEOUT, sender.send_ping()).await {
+                Ok(true) if is_idle => _ = self.status.send_replace(Status::Open(sender.clone())),
+                Ok(true) => {}
+                Ok(false) => return Ok(()),
                 Err(_) => return Err(describe_silence()),
             }
         }
@@ -236,7 +214,7 @@ impl Drop for CountedRequest {
 
 /// The right to send one request.
 pub(crate) struct OpenConnection {
-    sender: SendRequest<Bytes>,
+    sender: Connection,
     request: CountedRequest,
 }
 
@@ -246,75 +224,30 @@ impl OpenConnection {
     }
 
     pub async fn send_request(
-        mut self,
-        Request { head, body }: Request,
+        self,
+        request: &Request,
     ) -> Result<(ResponseHead, RemoteBody), SendError> {
-        let uri = format!("https://peer{}", head.target);
-        let request = http::Request::builder().method(head.method).uri(uri).body(());
-        let mut request = request
-            .map_err(|_| SendError { was_sent: false, cause: Reason::PROTOCOL_ERROR.into() })?;
-        *request.headers_mut() = head.headers.into_http(1);
-        // This keeps a value out of the HPACK table, which the requests of all tenants share.
-        request.headers_mut().values_mut().for_each(|value| value.set_sensitive(true));
-        if !body.is_empty() {
-            request.headers_mut().insert(header::CONTENT_LENGTH, body.len().into());
-        }
-        let result = self.sender.send_request(request, body.is_empty());
-        let (response, mut upload) =
-            result.map_err(|cause| SendError { was_sent: false, cause })?;
-        if !body.is_empty() {
-            // If the stream has already ended, `response` has the member's answer or the cause.
-            _ = upload.send_data(body, true);
-        }
-        let response = response.await;
-        let response =
-            response.map_err(|cause| SendError { was_sent: !is_unprocessed(&cause), cause })?;
-        let (head, stream) = response.into_parts();
-        Ok((ResponseHead::from_http(&head), RemoteBody { stream, _request: self.request }))
+        let (head, body) = self.sender.send_request(request).await?;
+        Ok((head, RemoteBody { body, _request: self.request }))
     }
 }
 
-/// Whether the server guarantees that it has not processed the stream (RFC 9113, section 8.7).
-fn is_unprocessed(error: &h2::Error) -> bool {
-    let reason = if error.is_go_away() { Reason::NO_ERROR } else { Reason::REFUSED_STREAM };
-    error.is_remote() && error.reason() == Some(reason)
-}
-
-#[derive(Debug)]
-pub(crate) struct SendError {
-    /// Whether the member may have executed the request.
-    pub was_sent: bool,
-    cause: h2::Error,
-}
-
-impl fmt::Display for SendError {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "its connection ended before a response ({})", self.cause)
-    }
-}
-
-impl std::error::Error for SendError {}
-
+/// Keeps the pings going until it is dropped.
 pub(crate) struct RemoteBody {
-    stream: RecvStream,
+    body: ResponseBody,
     _request: CountedRequest,
 }
 
 impl RemoteBody {
-    pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, h2::Error> {
-        let Some(chunk) = self.stream.data().await.transpose()? else { return Ok(None) };
-        self.stream.flow_control().release_capacity(chunk.len())?;
-        Ok(Some(chunk))
+    pub fn total_byte_count(&self) -> Option<usize> {
+        self.body.total_byte_count()
     }
 
-    /// A body that arrives as one chunk, as most do, is not copied.
-    pub async fn read_to_end(&mut self) -> Result<Bytes, h2::Error> {
-        let first_chunk = self.read_chunk().await?.unwrap_or_default();
-        let Some(second_chunk) = self.read_chunk().await? else { return Ok(first_chunk) };
-        let mut joined = [first_chunk, second_chunk].concat();
-        while let Some(chunk) = self.read_chunk().await? {
-            joined.extend_from_slice(&chunk);
-        }
-        Ok(joined.into())
+    pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, SendError> {
+        self.body.read_chunk().await
+    }
+
+    pub async fn read_to_end(&mut self) -> Result<Bytes, SendError> {
+        self.body.read_to_end().await
     }
 }

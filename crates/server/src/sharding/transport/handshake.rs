@@ -1,4 +1,4 @@
-//! Authenticates both ends of a connection before it carries HTTP/2.
+//! Authenticates both ends of a connection before it carries requests.
 //!
 //! The certificate authority may also sign for another cluster with the same replica names. So each
 //! side first sends one `Introduction`, and no API key reaches a replica of another cluster.
@@ -20,7 +20,7 @@ const READ_BUFFER_BYTES: usize = 32 << 10;
 
 /// Returns the name by which the peer port tells these connections from those of replication.
 pub(crate) fn build_alpn_protocol() -> Vec<u8> {
-    format!("recallstore-http/{WIRE_FORMAT_VERSION}").into_bytes()
+    format!("recallstore-requests/{WIRE_FORMAT_VERSION}").into_bytes()
 }
 
 /// The other end of a connection. It has the certificate of `name`, and this cluster's id and

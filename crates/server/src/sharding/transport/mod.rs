@@ -1,4 +1,4 @@
-//! HTTP/2 between any two replicas of a cluster, with mutual TLS on the peer port. It carries
+//! The framed protocol between any two replicas of a cluster, with mutual TLS on the peer port. It carries
 //! forwarded requests and the calls between shards (journal/forwarding.md).
 
 mod connection;
@@ -16,9 +16,7 @@ use recallstore_api::message::{Request, RequestHead};
 use recallstore_model::{Member, ReplicaName, TokenKey};
 use recallstore_replica::ReplicaConfig;
 
-pub(crate) use self::connection::{
-    MemberConnection, OpenConnection, RemoteBody, STREAM_WINDOW_BYTES,
-};
+pub(crate) use self::connection::{MemberConnection, OpenConnection, RemoteBody};
 pub(crate) use self::handshake::{ShardHandshaker, ShardPeer, build_alpn_protocol};
 use super::ShardDirectory;
 use crate::runtime::event_loops::EventLoops;
@@ -73,7 +71,7 @@ impl ShardTransport {
         let connection = self.get_connection(member).wait_until_open().await?;
         let target = format!("{PEER_PATH_PREFIX}{name}");
         let head = RequestHead { method: Method::POST, target, headers: Headers::default() };
-        let (head, mut body) = connection.send_request(Request { head, body }).await?;
+        let (head, mut body) = connection.send_request(&Request { head, body }).await?;
         let body = body.read_to_end().await.context("the response is incomplete")?;
         ensure!(head.status.is_success(), "{}", String::from_utf8_lossy(&body).trim_end());
         Ok(body)
