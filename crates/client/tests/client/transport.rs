@@ -106,7 +106,7 @@ fn invalid_urls_are_rejected() {
     let urls = [
         "localhost:7400",
         "ftp://localhost",
-        "http://localhost/v1",
+        "http://localhost/v1?a",
         "http://localhost:99999",
         "http://user@localhost:7400",
         "https://localhost",

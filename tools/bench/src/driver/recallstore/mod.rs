@@ -32,6 +32,13 @@ enum Routing {
     Forwarded,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Protocol {
+    Framed,
+    Http2,
+    Http1,
+}
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster")]
 pub struct RecallstoreOptions {
@@ -47,6 +54,9 @@ pub struct RecallstoreOptions {
     /// How requests reach their shard [default: direct if there are several shards]
     #[arg(long)]
     routing: Option<Routing>,
+    /// The protocol that the clients prefer
+    #[arg(long, default_value = "framed")]
+    protocol: Protocol,
     /// Independent clients of each thread. Each has its own connection to every replica that it uses
     #[arg(long = "clients", value_name = "COUNT", default_value = "1")]
     client_count: NonZero<usize>,
@@ -119,7 +129,11 @@ impl RecallstoreTarget {
             direct_regions: Vec::new(),
             client_count: options.client_count.get(),
             api_key: String::new(),
-            client_options: ClientOptions::default(),
+            client_options: ClientOptions {
+                is_framed_protocol_enabled: options.protocol == Protocol::Framed,
+                is_http2_enabled: options.protocol != Protocol::Http1,
+                ..ClientOptions::default()
+            },
             process_ids: options.process_ids.clone(),
             started_cluster: None,
             _other_regions_directory: None,
