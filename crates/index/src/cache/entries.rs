@@ -7,6 +7,7 @@ use foldhash::quality::FixedState;
 use hashbrown::{HashMap, HashTable};
 use recallstore_model::{Entry, LogLocation, LogPosition, OwnedEntry};
 use recallstore_vector::prefetch_bytes;
+use smallvec::SmallVec;
 
 /// The slots of both tables, the reference count and the allocator's rounding.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
@@ -29,12 +30,16 @@ impl EntryMap {
     }
 
     pub fn find_entries(&self, locations: &[LogLocation]) -> Vec<Option<OwnedEntry>> {
-        let find_entry = |location: &LogLocation| {
-            let entry = self.entries.get(&location.position)?;
-            prefetch_bytes(entry.as_entry().as_bytes());
-            Some(entry.clone())
-        };
-        locations.iter().map(find_entry).collect()
+        // A clone waits for its cache line, and for all earlier loads. So the lookups, the first
+        // lines and the rest are separate passes, in each of which the cache misses overlap.
+        let found = SmallVec::<[_; 32]>::from_iter(
+            locations.iter().map(|location| self.entries.get(&location.position)),
+        );
+        let iter_bytes = || found.iter().flatten().map(|entry| entry.as_entry().as_bytes());
+        iter_bytes().for_each(|bytes| prefetch_bytes(&bytes[..1]));
+        let entries = Vec::from_iter(found.iter().map(|entry| entry.cloned()));
+        iter_bytes().for_each(prefetch_bytes);
+        entries
     }
 
     /// Copies `entry`, because a slice would keep the whole buffer of its read or commit alive.

@@ -263,7 +263,7 @@ impl Entry<'_> {
         let (origin, mut bytes) = (self.origin(), Vec::new());
         let names = [origin.replica.as_str(), self.assistant(), self.id()];
         write_entry(header, names, fields.as_content(), &sections, &mut bytes);
-        OwnedEntry(bytes.into())
+        OwnedEntry::from_encoded(bytes)
     }
 }
 
@@ -283,7 +283,7 @@ impl OwnedEntry {
             }
         }
         write_checksum(&mut bytes);
-        Self(bytes.into())
+        Self::from_encoded(bytes)
     }
 }
 

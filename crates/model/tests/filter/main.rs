@@ -79,7 +79,37 @@ impl RowGroup for Rows<'_> {
     }
 }
 
-/// Returns the matching rows, after checking that entries and columns give the same answer.
+/// Rows that offer their summaries, so that a filter builds a column only where one omits a value.
+struct ScannedRows<'a> {
+    rows: Rows<'a>,
+    summaries: Vec<Cow<'a, [u8]>>,
+}
+
+impl RowGroup for ScannedRows<'_> {
+    type Error = Infallible;
+
+    fn count_rows(&self) -> usize {
+        self.rows.count_rows()
+    }
+
+    fn get_id(&self, row: usize) -> &[u8] {
+        self.rows.get_id(row)
+    }
+
+    fn get_column(&mut self, name: &ColumnName) -> Result<Arc<Column>, Infallible> {
+        self.rows.get_column(name)
+    }
+
+    fn find_scannable_summary(&self, row: usize) -> Option<&[u8]> {
+        Some(&self.summaries[row])
+    }
+
+    fn record_work(&mut self, _value_count: usize) -> Result<(), Infallible> {
+        Ok(())
+    }
+}
+
+/// Returns the matching rows, after checking that entries, columns and scans give the same answer.
 fn evaluate_filter(filter: &Filter, entries: &[OwnedEntry]) -> Bitmap {
     let all_rows = Bitmap::from_count(entries.len());
     let matching = all_rows.filter(|row| filter.matches_entry(entries[row].as_entry()));
@@ -91,6 +121,11 @@ fn evaluate_filter(filter: &Filter, entries: &[OwnedEntry]) -> Bitmap {
     let is_verbatim =
         |row: usize| entries[row].as_entry().metadata().len() <= MAX_VERBATIM_METADATA_BYTES;
     assert!(filter.has_text_condition() || undecided_rows.filter(is_verbatim).is_empty());
+
+    let summaries = entries.iter().map(|entry| summarize_metadata(entry.as_entry().metadata()));
+    let mut scanned_rows = ScannedRows { rows: Rows::new(entries), summaries: summaries.collect() };
+    let selection = filter.select_rows(all_rows, &mut scanned_rows).unwrap();
+    assert_eq!(check_selection(filter, selection, matching), undecided_rows);
     matching
 }
 
