@@ -3,14 +3,14 @@
 use std::cell::RefCell;
 use std::sync::{Arc, Weak};
 
-use recallstore_storage::{StorageError, StorageResult};
+use recallstore_storage::{RetryCause, StorageError, StorageResult};
 
 thread_local! {
     /// The guard of the job that this thread is running.
     static GUARD: RefCell<Option<Weak<()>>> = const { RefCell::new(None) };
 }
 
-/// Returns `job` and a guard. Once the guard is dropped, the job's filters fail with `WouldBlock`.
+/// Returns `job` and a guard. Once the guard is dropped, the job's filters fail with `Cancelled`.
 pub fn make_cancellable<T>(job: impl FnOnce() -> T) -> (impl FnOnce() -> T, Arc<()>) {
     let guard = Arc::new(());
     let weak_guard = Arc::downgrade(&guard);
@@ -25,7 +25,7 @@ pub fn make_cancellable<T>(job: impl FnOnce() -> T) -> (impl FnOnce() -> T, Arc<
 
 pub(crate) fn check_not_cancelled() -> StorageResult<()> {
     GUARD.with_borrow(|guard| match guard {
-        Some(guard) if guard.strong_count() == 0 => Err(StorageError::WouldBlock),
+        Some(guard) if guard.strong_count() == 0 => Err(StorageError::Retry(RetryCause::Cancelled)),
         _ => Ok(()),
     })
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use recallstore_model::LogPosition;
-use recallstore_storage::{ExecutionMode, StorageError, StorageResult};
+use recallstore_storage::{ExecutionMode, RetryCause, StorageError, StorageResult};
 
 use crate::budget::{Work, WorkBudget};
 
@@ -66,7 +66,7 @@ impl SortedNames {
             ExecutionMode::Blocking => self.first_positions.read(),
             ExecutionMode::NonBlocking => (self.first_positions)
                 .try_read_for(NON_BLOCKING_LOCK_TIMEOUT)
-                .ok_or(StorageError::WouldBlock)?,
+                .ok_or(StorageError::Retry(RetryCause::Contention))?,
         };
         (sorted.range::<[u8], _>((Bound::Included(first), Bound::Unbounded)))
             .take_while(|(name, _)| name.starts_with(prefix))
@@ -93,7 +93,7 @@ impl SortedNames {
             ExecutionMode::Blocking => self.first_positions.write(),
             ExecutionMode::NonBlocking => (self.first_positions)
                 .try_write_for(NON_BLOCKING_LOCK_TIMEOUT)
-                .ok_or(StorageError::WouldBlock)?,
+                .ok_or(StorageError::Retry(RetryCause::Contention))?,
         };
         // The names are copied first, because the list's lock delays the commit thread.
         let mut new_names = Vec::<(Box<[u8]>, LogPosition)>::new();

@@ -6,7 +6,7 @@
 
 use std::cell::RefCell;
 
-use crate::{StorageError, StorageResult};
+use crate::{RetryCause, StorageError, StorageResult};
 
 thread_local! {
     static METER: RefCell<Option<Meter>> = const { RefCell::new(None) };
@@ -28,7 +28,7 @@ struct Meter {
     allowance: MemoryAllowance,
 }
 
-/// Runs `call`, whose reads fail with `WouldBlock` once `allowance` has returned false.
+/// Runs `call`, whose reads fail with `MemoryLimit` once `allowance` has returned false.
 pub fn meter_memory<T>(allowance: MemoryAllowance, call: impl FnOnce() -> T) -> (T, MemoryUsage) {
     METER.set(Some(Meter { usage: MemoryUsage::default(), allowance }));
     let value = call();
@@ -41,7 +41,7 @@ pub fn charge_memory(byte_count: usize) -> StorageResult<()> {
         let Some(Meter { usage, allowance }) = meter else { return Ok(()) };
         usage.byte_count += byte_count;
         usage.is_exceeded = usage.is_exceeded || !allowance(usage.byte_count);
-        if usage.is_exceeded { Err(StorageError::WouldBlock) } else { Ok(()) }
+        if usage.is_exceeded { Err(StorageError::Retry(RetryCause::MemoryLimit)) } else { Ok(()) }
     })
 }
 

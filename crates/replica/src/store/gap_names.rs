@@ -9,7 +9,8 @@ use std::ops::Bound;
 use parking_lot::{Mutex, RwLock};
 use recallstore_model::{Entry, ErrorCode, LogPosition, StoreError};
 use recallstore_storage::{
-    ExecutionMode, LogRange, LogReader, StorageError, StorageResult, reduce_memory_charge,
+    ExecutionMode, LogRange, LogReader, RetryCause, StorageError, StorageResult,
+    reduce_memory_charge,
 };
 
 use crate::error::{Failure, require_blocking};
@@ -96,7 +97,9 @@ impl GapNames {
     ) -> Result<Vec<LogRange>, Failure> {
         let state = match mode {
             ExecutionMode::Blocking => self.state.read(),
-            ExecutionMode::NonBlocking => self.state.try_read().ok_or(StorageError::WouldBlock)?,
+            ExecutionMode::NonBlocking => {
+                self.state.try_read().ok_or(StorageError::Retry(RetryCause::Contention))?
+            }
         };
         let Some(progress) = state.progress else { return Ok(gaps.to_vec()) };
         if log.end() < progress.log_end || count_gap_bytes(gaps) > progress.gap_bytes {

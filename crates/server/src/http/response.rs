@@ -8,7 +8,7 @@ use recallstore_api::message::ResponseHead;
 use recallstore_api::{ErrorDetail, ErrorResponse, ReadFields};
 use recallstore_model::{EntityTag, ErrorCode, OwnedEntry, StoreError};
 use recallstore_replica::{RequestError, RequestResult};
-use recallstore_storage::charge_memory;
+use recallstore_storage::{RetryCause, charge_memory};
 use serde::Serialize;
 
 use super::execution::MAX_INLINE_BYTES;
@@ -104,7 +104,7 @@ fn count_escape_bytes(text: &str) -> usize {
 
 /// Adds a response of `byte_count` bytes to the memory of the current `call_replica`.
 pub(super) fn charge_response(byte_count: usize) -> RequestResult<()> {
-    charge_memory(byte_count).map_err(|_| RequestError::WouldBlock)
+    charge_memory(byte_count).map_err(|_| RequestError::Retry(RetryCause::MemoryLimit))
 }
 
 pub(super) fn add_entity_tag(response: Response, tag: EntityTag) -> Response {

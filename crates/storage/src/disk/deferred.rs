@@ -1,6 +1,6 @@
 //! Reads that a non-blocking call could not serve from the page cache.
 //!
-//! The call fails with `WouldBlock` as usual. Its host may then perform the reads asynchronously
+//! The call fails with `RetryCause::DiskRead`. Its host may then perform the reads asynchronously
 //! and repeat the call with their results, which saves two thread hand-offs (journal/cold-reads.md).
 
 use std::cell::RefCell;

@@ -1,44 +1,32 @@
 //! Runs the work of one request: chooses its thread, and takes its tenant's share of the pools.
 
+mod replica_call;
+
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use recallstore_api::headers::Headers;
 use recallstore_model::filter::Filter;
 use recallstore_model::limits::MAX_FILTER_BYTES;
 use recallstore_model::{ErrorCode, ReplicaName, StoreError};
-use recallstore_replica::{
-    ApiKey, ExecutionMode, PreparedWrite, RequestError, RequestResult, WriteResponse,
-    collect_deferred_reads,
-};
-#[cfg(target_os = "linux")]
-use recallstore_storage::DeferredRead;
+use recallstore_replica::{ApiKey, ExecutionMode, PreparedWrite, RequestResult, WriteResponse};
 use recallstore_storage::{MemoryUsage, ReadCause, meter_memory};
 use serde_json::value::RawValue;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
 
+use self::replica_call::ReplicaCall;
 use super::session_token::RequestToken;
 use super::{Api, ApiResult};
-use crate::admission::disk_admission::DiskPermit;
 use crate::admission::fair_semaphore::FairPermit;
 use crate::admission::request_memory::Reservation;
 use crate::admission::tenant::Tenant;
 
 /// JSON of this size takes well under a millisecond to parse or render.
 pub(super) const MAX_INLINE_BYTES: usize = 128 << 10;
-/// An event loop runs one call at a time, which may read this much before it has a reservation.
-const MAX_INLINE_READ_BYTES: usize = 4 << 20;
 /// A decoded filter takes up to this multiple of the size of its JSON.
 const FILTER_EXPANSION: usize = 25;
 /// Writes up to this size cannot fill a commit queue, even with one from every connection.
 const MAX_UNCOUNTED_WRITE_BYTES: usize = 3 << 10;
-/// Each round repeats the work before it, so a request that needs more goes to a thread.
-#[cfg(target_os = "linux")]
-const MAX_READ_ROUND_COUNT: u32 = 6;
-/// How long a request waits for the watermark to cover its token.
-const TOKEN_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Workload {
@@ -170,93 +158,9 @@ impl RequestExecutor {
     pub async fn call_replica<T: Send + 'static>(
         &mut self,
         workload: Workload,
-        mut call: impl Fn(ExecutionMode) -> RequestResult<T> + Send + 'static,
+        call: impl Fn(ExecutionMode) -> RequestResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let (api, tenant, base_bytes) = (self.api, self.tenant, self.memory.byte_count());
-        let mut is_inline =
-            matches!(workload, Workload::Interactive | Workload::Write | Workload::KeyedWrite);
-        let (mut deadline, mut reads, mut read_round_count) = (None, Vec::new(), 0);
-        let mut disk_permit: Option<DiskPermit> = None;
-        loop {
-            let (result, usage);
-            let mut deferred = Vec::new();
-            if is_inline {
-                workload.get_read_cause().assign_to_thread();
-                // The closure captures nothing, so its box does not allocate.
-                let allowance = Box::new(|byte_count| byte_count <= MAX_INLINE_READ_BYTES);
-                let run_call = || meter_memory(allowance, || call(ExecutionMode::NonBlocking));
-                ((result, usage), deferred) = collect_deferred_reads(&mut reads, run_call);
-            } else {
-                disk_permit = None;
-                let run_call = move || (call(ExecutionMode::Blocking), call);
-                ((result, call), usage) =
-                    Box::pin(self.run_on_thread(workload, base_bytes, run_call)).await?;
-            }
-            self.check_key()?;
-            if usage.byte_count > self.max_call_bytes {
-                return Err(build_search_size_error(self.max_call_bytes));
-            }
-            let required_bytes = base_bytes + workload.estimate_memory(usage.byte_count);
-            if usage.is_exceeded
-                || result.is_ok() && !self.memory.try_resize(tenant, required_bytes)
-            {
-                // The request waits with no result, thread or disk permit. A call that was stopped
-                // needs more than it has asked for so far, and doubling bounds the repetitions.
-                drop(result);
-                (reads, disk_permit, is_inline) = (Vec::new(), None, false);
-                self.memory.try_resize(tenant, base_bytes);
-                let margin_bytes = if usage.is_exceeded { required_bytes - base_bytes } else { 0 };
-                self.memory.resize(tenant, required_bytes + margin_bytes).await?;
-                continue;
-            }
-            match result {
-                Ok(value) => return Ok(value),
-                #[cfg(target_os = "linux")]
-                Err(RequestError::WouldBlock)
-                    if !deferred.is_empty()
-                        && read_round_count < MAX_READ_ROUND_COUNT
-                        && self.retain_reads(&mut reads, base_bytes) =>
-                {
-                    read_round_count += 1;
-                    // A write makes few reads, and a repeat must get its receipt under overload.
-                    if disk_permit.is_none() && workload != Workload::KeyedWrite {
-                        let permit = api.pools.disk_reads.acquire_permit(tenant, self.is_displaced);
-                        disk_permit = Some(permit.await?);
-                    }
-                    match api.pools.disk_reads.perform_reads(deferred).await {
-                        Some(completed) => reads.extend(completed),
-                        None => (reads, is_inline) = (Vec::new(), false),
-                    }
-                }
-                Err(RequestError::WouldBlock) => (reads, is_inline) = (Vec::new(), false),
-                Err(RequestError::Failed(
-                    error @ StoreError { missing_entry: Some(entry), .. },
-                )) => {
-                    (reads, disk_permit) = (Vec::new(), None);
-                    let now = Instant::now();
-                    let deadline = *deadline.get_or_insert(now + TOKEN_TIMEOUT);
-                    api.replica.expedite_entry(entry);
-                    let wait = api.host.token_waiters.wait_for_entry(
-                        entry,
-                        api.pools.max_token_waiter_count,
-                        deadline,
-                    );
-                    if now >= deadline || !wait.await {
-                        return Err(error);
-                    }
-                }
-                Err(RequestError::Failed(error)) => return Err(error),
-            }
-        }
-    }
-
-    /// Reserves memory for the `completed` reads that the next round needs again, and drops the
-    /// others. The cache keeps all index blocks, but only the entries that are worth their memory.
-    #[cfg(target_os = "linux")]
-    fn retain_reads(&mut self, completed: &mut Vec<DeferredRead>, base_bytes: usize) -> bool {
-        completed.retain(|read| read.cause() != ReadCause::IndexBlocks);
-        let byte_count: usize = completed.iter().map(DeferredRead::count_buffer_bytes).sum();
-        self.memory.try_resize(self.tenant, base_bytes + byte_count)
+        ReplicaCall::new(self, workload).run(call).await
     }
 
     /// Runs `job`, which parses or renders about `byte_count` bytes, inline if it is short.
