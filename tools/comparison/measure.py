@@ -10,8 +10,8 @@ from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
 
-from tools.peers import postgres, redis
-from tools.peers.results import Report
+from tools.comparison import postgres, redis
+from tools.comparison.results import Report
 
 PEERS = {"postgres": postgres.start_cluster, "redis": redis.start_cluster}
 DEFAULT_RATES = {

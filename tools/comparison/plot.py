@@ -9,7 +9,7 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import EngFormatter, LogLocator, NullFormatter
 
-from tools.peers.results import (
+from tools.comparison.results import (
     SEARCH_LIMITS_MS,
     WRITE_LIMIT_MS,
     RateResult,

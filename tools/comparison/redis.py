@@ -5,8 +5,8 @@ from collections.abc import Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
-from tools.peers.processes import HOST, Nodes, find_free_ports
-from tools.peers.settings import select_settings
+from tools.comparison.processes import HOST, Nodes, find_free_ports
+from tools.comparison.settings import select_settings
 
 SETTINGS = [
     f"bind={HOST}",

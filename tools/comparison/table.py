@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 
-from tools.peers.results import (
+from tools.comparison.results import (
     RateResult,
     Report,
     compute_recall,

@@ -6,10 +6,10 @@ import random
 import sys
 from pathlib import Path
 
-from tools.peers.measure import DEFAULT_RATES, run_benchmark
-from tools.peers.plot import write_plot
-from tools.peers.results import group_rate_results
-from tools.peers.table import format_table
+from tools.comparison.measure import DEFAULT_RATES, run_benchmark
+from tools.comparison.plot import write_plot
+from tools.comparison.results import group_rate_results
+from tools.comparison.table import format_table
 
 BENCHMARKS = ["search-cost", "run"]
 
