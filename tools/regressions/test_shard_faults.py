@@ -126,7 +126,7 @@ async def test_removed_replica_forwards_nothing(tmp_path):
 
 
 async def test_updates_with_an_etag_do_not_wait_for_the_backlog_of_a_heal(tmp_path):
-    """The versions are behind a backlog that takes 10 minutes to reach the arbiters of r2."""
+    """The versions are behind a backlog that takes 10 minutes to reach r2."""
     async with run_sharded_cluster(tmp_path, ["m"]) as cluster:
         links = cluster.get_boundary_links(cluster.list_members(region="r1"))
         cluster.network.reset_links(links)

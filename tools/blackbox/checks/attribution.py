@@ -25,7 +25,7 @@ class AttemptIndex:
         self._clocks = clocks
         self._by_key: dict[str, list[Attempt]] = defaultdict(list)
         self._by_receipt: dict[EntryId, list[Attempt]] = defaultdict(list)
-        self._without_receipt: dict[tuple[str | None, str], list[Attempt]] = defaultdict(list)
+        self._without_receipt: dict[tuple[str, str], list[Attempt]] = defaultdict(list)
         for attempt in attempts:
             if attempt.outcome is Outcome.REFUSED:
                 continue
@@ -33,8 +33,7 @@ class AttemptIndex:
                 self._by_receipt[receipts[0]].append(attempt)
             elif not attempt.is_replayed:
                 self._by_key[attempt.fields["key"]].append(attempt)
-                replica = None if attempt.is_replica_unknown else attempt.replica
-                self._without_receipt[replica, attempt.fields["assistant"]].append(attempt)
+                self._without_receipt[attempt.replica, attempt.fields["assistant"]].append(attempt)
 
     def assign_earliest_times(self, entries: dict[EntryId, Entry]) -> None:
         """An entry is committed after each earlier one of its origin was requested."""
@@ -57,16 +56,13 @@ class AttemptIndex:
                 has_add = any(entry.op == "add" for entry in commit)
                 pool = self._by_key[holders[0].fields["key"]] + (holders if has_add else [])
         else:
-            pool = [
-                *self._without_receipt[replica, first.assistant],
-                *self._without_receipt[None, first.assistant],
-            ]
+            pool = self._without_receipt[replica, first.assistant]
         return [
             each
             for each in pool
-            if (each.replica == replica or each.is_replica_unknown)
+            if each.replica == replica
             and each.start < first.latest_time
-            and (can_commit_later(each) or each.end > first.earliest_time)
+            and (each.status < 200 or each.end > first.earliest_time)
             and matches_request(each, commit)
             and self._allows_timestamps(each, commit)
         ]
@@ -75,7 +71,7 @@ class AttemptIndex:
         first = commit[0]
         if (timestamp := attempt.fields.get("timestamp")) is None:
             times = self._clocks.get_version_times(
-                get_replica_name(first.entry_id[0]), attempt.start, first.latest_time
+                attempt.replica, attempt.start, first.latest_time
             )
             return all(times.start <= entry.timestamp == first.timestamp for entry in commit)
         # The entry of a late update is just above the later version that it read.
@@ -84,11 +80,6 @@ class AttemptIndex:
             or (entry.op == "update" and attempt.is_retry and entry.timestamp > timestamp)
             for entry in commit
         )
-
-
-def can_commit_later(attempt: Attempt) -> bool:
-    """Whether the request can still have been on its way to its replica when the attempt ended."""
-    return attempt.status < 200 or (attempt.status == 504 and attempt.is_replica_unknown)
 
 
 def list_commits(entries: dict[EntryId, Entry], attempts: AttemptIndex) -> list[Commit]:
@@ -150,7 +141,6 @@ def attribute_commits(
     unexplained = [each for i, each in enumerate(commits) if not find_augmenting_path(i, set())]
     for attempt, index in matching.items():
         commit = commits[index]
-        attempt.replica = get_replica_name(commit[0].entry_id[0])
         if len({each.fields["key"] for each in candidates[index]}) == 1:
             attempt.commit, attempt.is_identified = commit, len(candidates[index]) == 1
         for entry in commit:
@@ -158,7 +148,7 @@ def attribute_commits(
             entry.earliest_time = max(
                 entry.earliest_time, min(each.start for each in candidates[index])
             )
-            if attempt.is_identified and not can_commit_later(attempt):
+            if attempt.is_identified and attempt.status >= 200:
                 entry.latest_time = min(entry.latest_time, attempt.end)
         commit[0].base = entries.get(tuple(attempt.fields.get("base", ())))
         assign_changes(commit, attempt)

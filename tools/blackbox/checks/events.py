@@ -177,8 +177,6 @@ class Attempt(Request):
     """The entries that this attempt wrote, if no other write could have written them."""
     is_identified: bool = False
     """Whether no other attempt of the same write could have written `commit` either."""
-    is_replica_unknown: bool = False
-    """Whether any member can have executed it, as the arbiter of its ETag."""
 
     @property
     def is_retry(self) -> bool:

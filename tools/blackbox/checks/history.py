@@ -238,18 +238,11 @@ class TenantHistory:
             error = response.get("error", {})
             self.errors[status, *map(error.get, ("code", "outcome", "retryable"))] = event
         replica, start, end = event["replica"], event["start"], event["end"]
-        # The arbiter of a write with an ETag executes it, and only a new receipt names that member.
-        has_etag = event.get("if_match", "*") != "*"
-        arbiter = find_committing_replica(response) if has_etag else None
-        replica, is_replica_unknown = arbiter or replica, has_etag and not arbiter
-        if "server_time" in event and not is_replica_unknown:
+        if "server_time" in event:
             self.server_times.append((replica, start, end, event["server_time"]))
         if status == 410:
             self.lost_write_errors.append(event)
         process_start = self.cluster.get_process_start(replica, start, end)
-        # A refusal must also be right for the receiver, which makes the same checks first.
-        if is_replica_unknown and classify_outcome(status, response) is not Outcome.REFUSED:
-            process_start = None
         request = (kind, event["session"], replica, process_start, start, end, status)
         if event["type"] == "read":
             if status == 200 or (status == 404 and "watermark" in response):
@@ -262,8 +255,7 @@ class TenantHistory:
                 query["timestamp"] = event["timestamp"]
             self._add_read(request, event | {"assistants": [event["assistant"]], "query": query})
         response = {name: value for name, value in response.items() if name != "watermark"}
-        fields = event | {"response": response}
-        self.attempts.append(Attempt(*request, fields, is_replica_unknown=is_replica_unknown))
+        self.attempts.append(Attempt(*request, event | {"response": response}))
 
     def _add_read(self, request: RequestFields, event: Json) -> None:
         response = event["response"]
@@ -305,10 +297,3 @@ class TenantHistory:
             details=details,
         )
         self.reads.append(read)
-
-
-def find_committing_replica(response: Json) -> str | None:
-    """Returns the replica that has committed a write, if `response` has a receipt that is new."""
-    [receipt, *_] = response.get("receipts", [response])
-    is_new = "sequence" in receipt and not receipt.get("replayed")
-    return get_replica_name(receipt["origin"]) if is_new else None

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from tools.blackbox.checks import (
     backups,
     cluster,
+    conditional_writes,
     conflicts,
     disks,
     erasure,
@@ -128,6 +129,11 @@ PROMISES = [
             timestamps.check_timestamp_refusals,
         ],
         [timestamps.check_final_clocks],
+    ),
+    Promise(
+        "C7",
+        "Of the writes with one ETag, only one succeeds",
+        [conditional_writes.check_single_winners],
     ),
     Promise(
         "E2",

@@ -367,7 +367,7 @@ async def start_cluster(directory: Path, options: ClusterOptions) -> AsyncIterat
         ports = {each["name"]: int(each["peer_address"].rpartition(":")[2]) for each in members}
         if options.has_spare_endpoints:
             ports |= {name: stack.enter_context(reserve_ports(1)) for name in SPARE_ENDPOINTS}
-        network = stack.enter_context(contextlib.closing(Network(ports)))
+        network = stack.enter_context(contextlib.closing(Network(ports, recorder)))
         urls = {member["name"]: member["url"] for member in members}
         api_key = (root / "admin.key").read_text().strip()
         transport = Transport(Endpoints(urls, api_key, options.dimension))

@@ -12,6 +12,8 @@ from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from multiprocessing.synchronize import Lock
 
+from tools.blackbox.recording import Recorder
+
 LOOPBACK = "127.0.0.1"
 UNLIMITED_BYTES = 1 << 62
 PROXIES_PER_PROCESS = 16
@@ -66,7 +68,8 @@ class Proxy:
 
 
 class Network:
-    def __init__(self, peer_ports: Mapping[str, int]) -> None:
+    def __init__(self, peer_ports: Mapping[str, int], recorder: Recorder | None = None) -> None:
+        self._recorder = recorder
         self.peer_ports = dict(peer_ports)
         # The two directions of a pair are adjacent, so that one process updates their counters.
         pairs = itertools.combinations(peer_ports, 2)
@@ -104,13 +107,13 @@ class Network:
 
     def silence_links(self, links: Iterable[Link], after_bytes: int = 0) -> None:
         """Holds data and closes until the heal, as TCP does when packets are dropped."""
-        for link in links:
+        for link in self._record_state(links, "cut"):
             state = self._states[link]
             state.byte_limit = state.forwarded_bytes + after_bytes
             state.is_reset = False
 
     def reset_links(self, links: Iterable[Link]) -> None:
-        for link in links:
+        for link in self._record_state(links, "cut"):
             self._states[link].byte_limit = 0
             self._states[link].is_reset = True
             self._states[link].reset_count += 1
@@ -121,10 +124,16 @@ class Network:
             self._states[link].idle_drop_time = time.monotonic()
 
     def heal_links(self, links: Iterable[Link] | None = None) -> None:
-        for link in self.links if links is None else links:
+        for link in self._record_state(self.links if links is None else links, "reachable"):
             state = self._states[link]
             state.byte_limit = UNLIMITED_BYTES
             state.is_reset = False
+
+    def _record_state(self, links: Iterable[Link], state: str) -> list[Link]:
+        links = list(links)
+        if self._recorder:
+            self._recorder.record_control("reachability", links=links, state=state)
+        return links
 
     @contextlib.contextmanager
     def limit_bandwidth(self, links: list[Link], bytes_per_second: float) -> Iterator[None]:

@@ -20,6 +20,8 @@ from tools.blackbox.recording import Json, Recorder
 
 DATA_DIRECTORY = "disk/data"
 
+SIGNAL_STATES = {signal.SIGKILL: "stopped", signal.SIGSTOP: "paused", signal.SIGCONT: "reachable"}
+
 
 class Replica:
     def __init__(self, binary: Path, directory: Path, region: str, recorder: Recorder) -> None:
@@ -65,6 +67,7 @@ class Replica:
             clock_offset_s=self.clock_offset_s,
             has_ready_peer=self.has_ready_peer,
         )
+        self._record_state("reachable")
         command = build_clock_prefix(self.directory.parent, self.clock_offset_s)
         command += self.command_prefix
         command += [str(self._binary), "serve", "--config", str(self.config_path)]
@@ -73,8 +76,13 @@ class Replica:
 
     def send_signal(self, number: signal.Signals) -> None:
         assert self._process is not None, f"{self.name} is not running"
+        self._record_state(SIGNAL_STATES.get(number))
         self._process.send_signal(number)
         self._is_killed |= number == signal.SIGKILL
+
+    def _record_state(self, state: str | None) -> None:
+        if state:
+            self._recorder.record_control("reachability", links=[(self.name, None)], state=state)
 
     @contextlib.contextmanager
     def pause_process(self) -> Iterator[None]:
@@ -112,6 +120,7 @@ class Replica:
         process, self._process = self._process, None
         if process is None:
             return
+        self._record_state("stopped")
         process.kill()
         exit_code = await asyncio.to_thread(process.wait)
         self._recorder.record_control("exit", replica=self.name, exit_code=exit_code)
@@ -120,6 +129,7 @@ class Replica:
         """Stops the process as a supervisor does, and raises unless it exits with status 0."""
         process, self._process = self._process, None
         assert process is not None, f"{self.name} is not running"
+        self._record_state("stopped")
         process.terminate()
         if exit_code := await asyncio.to_thread(process.wait):
             raise RuntimeError(f"{self.name} exited with {exit_code} after SIGTERM")

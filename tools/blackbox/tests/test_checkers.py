@@ -46,6 +46,7 @@ def test_valid_history_has_no_violations(tmp_path):
     "extend_history",
     [
         merge_faults.add_merged_updates,
+        merge_faults.add_rival_updates_in_a_partition,
         merge_faults.add_conflict,
         merge_faults.add_put_above_an_update,
         merge_faults.add_retried_put_after_its_update,

@@ -65,13 +65,12 @@ fn concurrent_increments_in_two_regions_all_count() {
 }
 
 #[test]
-fn a_client_of_one_replica_needs_no_token_although_the_arbiter_is_behind() {
+fn a_client_of_one_replica_needs_no_token_although_other_members_are_behind() {
     let cluster = configure_cluster(2, 2).with_proxies().start().unwrap();
     cluster.set_delay("r1", "r2", Duration::from_millis(20));
     // Entries that r1-2 relays, in either direction, arrive after r1-1's requests and responses.
     cluster.set_delay("r1-2", "r2", Duration::from_millis(60));
     let replica = &cluster["r1-1"];
-    let mut origins = std::collections::BTreeSet::new();
     for assistant in ["a", "b", "c", "d", "e", "f"] {
         create_counter(replica, assistant);
         for expected in 1..=2 {
@@ -79,9 +78,8 @@ fn a_client_of_one_replica_needs_no_token_although_the_arbiter_is_behind() {
             assert_eq!(read_counter(replica, assistant).0, expected);
         }
         let memory = replica.send_empty(&format!("GET /v1/assistants/{assistant}/memories/n"));
-        origins.insert(get_string(&memory.expect_ok(), "origin")[..2].to_owned());
+        assert!(get_string(&memory.expect_ok(), "origin").starts_with("r1-1."));
     }
-    assert_eq!(origins.len(), 2, "one region has all arbiters");
 }
 
 #[test]

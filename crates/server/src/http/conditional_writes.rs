@@ -1,206 +1,170 @@
-//! Lets one member of the shard decide all writes with an ETag for one assistant.
+//! Lets only one of the writes with the same ETag succeed among the members that reach each other.
 //!
-//! Two replicas that each compare an ETag with their own state can both accept a write, and one of
-//! those updates is then lost. So a replica that would accept such a write passes it to the
-//! assistant's *arbiter*: the first member, in an order that depends only on the assistant, that it
-//! is connected to and that takes writes. In a partition each side has its own arbiter, until its
-//! backlog has reached the other side (journal/conditional-writes.md).
+//! Before its commit, such a write asks every linked member for the lock on its memories, and for
+//! their later versions. Both travel on the control channel, so a backlog of the log delays neither.
+//! No member has a special role, so nothing is handed over when one fails
+//! (journal/conditional-writes.md).
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use base64_simd::URL_SAFE_NO_PAD;
-use bytes::Bytes;
-use recallstore_api::headers::Header;
-use recallstore_api::message::RequestHead;
-use recallstore_model::{
-    ErrorCode, Incarnation, Member, ReplicaName, Sequence, StoreError, Token, hash_parts,
-};
-use recallstore_replica::{Operation, Precondition, RequestError, RequestResult, WriteAction};
-use serde::Deserialize;
-use tokio::time::sleep;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use recallstore_model::{ErrorCode, Incarnation, ReplicaName, Sequence, StoreError};
+use recallstore_replica::{ExecutionMode, Link, PreparedWrite, RequestResult, VersionBound};
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::execution::{RequestExecutor, Workload};
-use super::forwarding::{build_forwarded_request, convert_response};
-use super::observation::Observation;
-use super::{Api, ApiResult, Response};
-use crate::sharding::router::{Attempt, RemoteContent, RemoteResponse};
-use crate::sharding::transport::OpenConnection;
+use super::memory_locks::{LockRequest, Ticket};
+use super::{Api, ApiResult};
+use crate::peer::rpc::{CallResult, PeerRequest};
 
-const CONTACT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// It exceeds the 2 s after which the link to a silent member is closed.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a member delays its answer while one of its own writes has priority.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
+/// The pause after a member has failed to answer on a link that is still open.
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
-pub(super) fn has_entity_tag(action: &WriteAction) -> bool {
-    let is_conditional = |operation: &Operation| {
-        matches!(operation, Operation::Update { precondition: Precondition::Matches(_), .. })
-    };
-    matches!(action, WriteAction::Batch(operations) if operations.iter().any(is_conditional))
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LockQuery {
+    ticket_number: u64,
+    bounds: Vec<VersionBound>,
 }
 
-/// Whether another member has passed the request to this one as the arbiter.
-pub(super) fn is_arbitration(head: &RequestHead, executor: &RequestExecutor) -> bool {
-    executor.peer_name.is_some() && head.headers.contains(Header::PeerWatermark)
+#[derive(Serialize, Deserialize)]
+pub(super) struct LockAnswer {
+    is_granted: bool,
+    later_versions: Vec<(Incarnation, Sequence)>,
 }
 
-/// The entries that the sender of an arbitration held when the ETag matched there.
-#[derive(Clone, Default)]
-pub(super) struct SenderWatermark(Vec<(Incarnation, Sequence)>);
-
-impl SenderWatermark {
-    /// It is empty unless the request `is_arbitration`.
-    pub fn parse(head: &RequestHead, executor: &RequestExecutor) -> Self {
-        let value =
-            head.headers.get(Header::PeerWatermark).filter(|_| executor.peer_name.is_some());
-        let bytes = value.and_then(|value| URL_SAFE_NO_PAD.decode_to_vec(value).ok());
-        Self(bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default())
-    }
-
-    /// Runs `prepare`. The version with the ETag may still be on its way from the sender, so a
-    /// mismatch counts only once this replica holds all that the sender did.
-    pub fn prepare_write<T>(
-        &self,
-        api: &Api,
-        prepare: impl FnOnce() -> RequestResult<T>,
-    ) -> RequestResult<T> {
-        let missing = if self.0.is_empty() { Ok(()) } else { check_entries_held(api, &self.0) };
-        match prepare() {
-            Err(RequestError::Failed(error)) if error.code == ErrorCode::PreconditionFailed => {
-                missing.and(Err(error.into()))
-            }
-            result => result,
-        }
-    }
-}
-
-/// Fails with an error after which `call_replica` waits for the first missing one of `entries`.
-fn check_entries_held(api: &Api, entries: &[(Incarnation, Sequence)]) -> RequestResult<()> {
-    let Some(entry) = api.replica.find_missing_entry(entries) else { return Ok(()) };
-    let name = api.replica.config().origin.replica;
-    let message =
-        format!("replica {name}, which compares this assistant's ETags, is behind the request");
-    Err(StoreError {
-        missing_entry: Some(entry),
-        ..StoreError::new(ErrorCode::BehindToken, message)
-    }
-    .into())
+enum Round {
+    Granted,
+    /// A member holds this version of one of the memories, and this replica does not.
+    MissingVersion((Incarnation, Sequence)),
+    /// This member has not granted the lock yet.
+    Pending(ReplicaName),
 }
 
 impl Api {
-    /// Returns the connected members that precede this replica as the arbiter of `assistant`.
-    pub(super) fn list_earlier_arbiters(&self, assistant: &str) -> Vec<Member> {
-        let rank_member =
-            |name: ReplicaName| hash_parts(&[assistant.as_bytes(), name.as_str().as_bytes()]);
-        let own_rank = rank_member(self.replica.config().origin.replica);
-        let view = self.shards.borrow_view();
-        let members = view.own_record().members.iter();
-        let is_earlier =
-            |member: &&Member| rank_member(member.name) < own_rank && !self.is_unreached(member);
-        let mut earlier = Vec::from_iter(members.filter(is_earlier).cloned());
-        earlier.sort_by_cached_key(|member| rank_member(member.name));
-        earlier
-    }
-
-    /// Refuses an arbitration while this replica lacks what its sender held when they connected, so
-    /// that the sender's side keeps its own arbiter. Otherwise every update of a version from a
-    /// partition would get `behind_token` until the whole backlog before it has arrived.
-    pub(super) fn check_sender_covered(
-        &self,
-        head: &RequestHead,
-        executor: &RequestExecutor,
-    ) -> ApiResult<()> {
-        let Some(sender) = executor.peer_name.filter(|_| is_arbitration(head, executor)) else {
-            return Ok(());
-        };
-        let context = self.replica.get_read_context();
-        if context.cluster.list_uncovered_members(&context.watermark).contains(&sender) {
-            let message = format!("this replica is still receiving the backlog of {sender}");
-            return Err(StoreError::new(ErrorCode::CatchingUp, message));
-        }
-        Ok(())
-    }
-
-    /// Returns the response of the first of `arbiters` that takes the write in `head` and `body`, or
-    /// `None` if that leaves this replica as the arbiter.
-    pub(super) async fn forward_to_arbiter(
+    /// Returns `write`, or a newer result of `prepare`, with the lock that its ETags need. The
+    /// caller must keep the lock until the write is visible on this replica, or refused.
+    /// `request_bytes` is the request's memory without a plan.
+    pub(super) async fn lock_entity_tags<F>(
         &'static self,
-        arbiters: &[Member],
-        (head, body): (&RequestHead, Bytes),
+        mut write: PreparedWrite,
+        (workload, request_bytes, prepare): (Workload, usize, F),
         executor: &mut RequestExecutor,
-        observation: &mut Observation<'_>,
-    ) -> ApiResult<Option<Response>> {
-        let mut request = build_forwarded_request(head, observation, body);
-        request.head.headers.insert(Header::PeerWatermark, self.encode_watermark());
-        for member in arbiters {
-            let Some(connection) = self.connect_to_peer(member).await else { continue };
-            let Attempt::Answered(response) =
-                self.router.send_attempt(connection, &request, true).await?
-            else {
-                continue;
+    ) -> ApiResult<(PreparedWrite, Option<Arc<LockRequest<'static>>>)>
+    where
+        F: Fn(ExecutionMode) -> RequestResult<PreparedWrite> + Clone + Send + 'static,
+    {
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        while !write.get_version_bounds().is_empty() {
+            let bounds = write.get_version_bounds().to_vec();
+            let lock = self.memory_locks.request_lock(bounds.iter().map(|bound| bound.key));
+            let query = LockQuery { ticket_number: lock.ticket_number(), bounds };
+            let Some(version) = self.wait_for_lock(&lock, query, deadline).await? else {
+                return Ok((write, Some(lock.into())));
             };
-            if response.parse_error_code().is_some_and(is_lasting_refusal) {
-                continue;
-            }
-            executor.mark_forwarded(true);
-            observation.set_forwarded();
-            self.wait_for_write(&response, executor).await;
-            return convert_response(response, executor).await.map(Some);
+            // The new plan nearly always fails, or finds that the version is its own attempt.
+            drop((lock, write));
+            executor.call_replica(Workload::Write, move |_| self.check_held(version)).await?;
+            executor.reduce_memory(request_bytes);
+            write = executor.call_replica(workload, prepare.clone()).await?;
         }
-        Ok(None)
+        Ok((write, None))
     }
 
-    fn is_unreached(&self, member: &Member) -> bool {
-        self.replica.get_read_context().cluster.unreached_replicas.contains(&member.name)
-    }
-
-    fn encode_watermark(&self) -> String {
-        let context = self.replica.get_read_context();
-        let entries =
-            context.iter_active_watermark().map(|(origin, last)| (origin.incarnation, last));
-        let bytes =
-            postcard::to_stdvec(&Vec::from_iter(entries)).expect("integers always serialize");
-        URL_SAFE_NO_PAD.encode_to_string(bytes)
-    }
-
-    /// Returns `None` if `member` refuses the connection, or once replication has lost contact.
-    async fn connect_to_peer(&self, member: &Member) -> Option<OpenConnection> {
-        let wait_until_unreached = async {
-            while !self.is_unreached(member) {
-                sleep(CONTACT_CHECK_INTERVAL).await;
+    /// Returns `None` once all linked members have granted `lock`, or else a missing version.
+    async fn wait_for_lock(
+        &self,
+        lock: &LockRequest<'_>,
+        query: LockQuery,
+        deadline: Instant,
+    ) -> ApiResult<Option<(Incarnation, Sequence)>> {
+        let (request, mut subject) = (PeerRequest::LockMemories(query), "a member".to_owned());
+        while Instant::now() < deadline
+            && let Ok(round) = timeout_at(deadline, self.run_lock_round(lock, &request)).await
+        {
+            match round {
+                Round::Granted => return Ok(None),
+                Round::MissingVersion(version) => return Ok(Some(version)),
+                Round::Pending(name) => subject = format!("replica {name}"),
             }
+        }
+        let message = format!(
+            "{subject} has not confirmed within {LOCK_TIMEOUT:?} that it has no other write with \
+             this ETag; retry the request"
+        );
+        Err(StoreError::new(ErrorCode::Overloaded, message))
+    }
+
+    /// Asks all linked members. If one fails, the others' answers do not count either, because its
+    /// last acknowledged write can have reached its second copy after that copy answered.
+    async fn run_lock_round(&self, lock: &LockRequest<'_>, request: &PeerRequest) -> Round {
+        let links = self.replica.list_links();
+        let ask_member = async |link: &Link| {
+            (*link, self.host.call_link::<LockAnswer>(&self.replica, *link, request).await)
         };
-        let connection = self.router.transport.get_connection(member);
-        tokio::select! {
-            biased;
-            () = wait_until_unreached => None,
-            result = connection.wait_until_open() => result.ok(),
+        let mut answers = FuturesUnordered::from_iter(links.iter().map(ask_member));
+        while let Some((link, answer)) = answers.next().await {
+            let Ok(LockAnswer { is_granted, later_versions }) = answer else {
+                if self.replica.list_links().contains(&link) {
+                    sleep(RETRY_INTERVAL).await;
+                }
+                return Round::Pending(link.peer);
+            };
+            if let Some(version) = self.replica.find_missing_entry(&later_versions) {
+                return Round::MissingVersion(version);
+            }
+            if !is_granted {
+                return Round::Pending(link.peer);
+            }
         }
+        // A member that links from now on meets a held lock, and one that linked before is asked.
+        lock.set_held(true);
+        let Some(link) = self.replica.list_links().into_iter().find(|link| !links.contains(link))
+        else {
+            return Round::Granted;
+        };
+        lock.set_held(false);
+        Round::Pending(link.peer)
     }
 
-    /// Waits briefly until this replica holds the write that `response` acknowledges. So a client
-    /// without a token reads that write from the replica to which it sent it, like any other.
-    async fn wait_for_write(
+    /// Fails with an error after which `call_replica` waits for `version`.
+    fn check_held(&self, version: (Incarnation, Sequence)) -> RequestResult<()> {
+        let Some(entry) = self.replica.find_missing_entry(&[version]) else { return Ok(()) };
+        let name = self.replica.config().origin.replica;
+        let message = format!(
+            "another member holds a later write of the memory, which replica {name} has not \
+             received yet"
+        );
+        let error = StoreError::new(ErrorCode::BehindToken, message);
+        Err(StoreError { missing_entry: Some(entry), ..error }.into())
+    }
+
+    /// Answers the `query` of member `peer`.
+    pub(super) async fn answer_lock_query(
         &'static self,
-        response: &RemoteResponse,
-        executor: &mut RequestExecutor,
-    ) {
-        #[derive(Deserialize)]
-        struct TokenField<'a> {
-            token: &'a str,
-        }
-
-        let RemoteContent::Complete(body) = &response.content else { return };
-        let Ok(TokenField { token }) = serde_json::from_slice(body) else { return };
-        // The answering shard's part is the first.
-        let own_part = token.split(',').next().and_then(Token::decode_unverified);
-        if let Some(token) = own_part.filter(|_| response.head.status.is_success()) {
-            let check_writes = move |_| check_entries_held(self, token.writes());
-            _ = executor.call_replica(Workload::Write, check_writes).await;
-        }
+        peer: ReplicaName,
+        query: LockQuery,
+    ) -> CallResult<LockAnswer> {
+        let LockQuery { ticket_number: number, bounds } = query;
+        let ticket = Ticket { number, wins_tie: peer < self.replica.config().origin.replica };
+        let keys = Vec::from_iter(bounds.iter().map(|bound| bound.key));
+        let grant = self.memory_locks.grant_lock(ticket, &keys);
+        let is_granted = timeout(ANSWER_TIMEOUT, grant).await.is_ok();
+        // This follows the grant, so it includes the write that held the lock before.
+        let list_versions = move |mode| self.replica.read_path().list_later_versions(&bounds, mode);
+        let result = match list_versions(ExecutionMode::NonBlocking) {
+            Err(_) => spawn_blocking(move || list_versions(ExecutionMode::Blocking))
+                .await
+                .map_err(|error| error.to_string())?,
+            result => result,
+        };
+        Ok(LockAnswer { is_granted, later_versions: result.map_err(|error| error.to_string())? })
     }
-}
-
-/// Whether the member refuses the assistant's writes from every sender for some time, so that all of
-/// them turn to the same next member. Any other refusal goes to the client, which retries.
-fn is_lasting_refusal(code: ErrorCode) -> bool {
-    use ErrorCode::{CatchingUp, DiskFull, NoPeer, Repairing, WrongShard};
-
-    matches!(code, CatchingUp | DiskFull | NoPeer | Repairing | WrongShard)
 }

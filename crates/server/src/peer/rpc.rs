@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use crate::cluster_audit::SliceRequest;
 use crate::host::ProcessHost;
+use crate::http::LockQuery;
 
 const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -33,6 +34,7 @@ pub(crate) enum PeerRequest {
     CancelSlice,
     /// Asks the receiver to drain, and to write its own removal.
     Leave,
+    LockMemories(LockQuery),
 }
 
 pub(crate) struct PeerCalls {
@@ -40,6 +42,18 @@ pub(crate) struct PeerCalls {
     pending: Mutex<HashMap<(Link, u64), oneshot::Sender<Bytes>>>,
     request_sender: mpsc::UnboundedSender<(Link, Call)>,
     request_receiver: tokio::sync::Mutex<mpsc::UnboundedReceiver<(Link, Call)>>,
+}
+
+/// Forgets a call when its caller stops waiting.
+struct PendingCall<'a> {
+    calls: &'a PeerCalls,
+    key: (Link, u64),
+}
+
+impl Drop for PendingCall<'_> {
+    fn drop(&mut self) {
+        self.calls.pending.lock().remove(&self.key);
+    }
 }
 
 /// Where the response to a request goes.
@@ -78,16 +92,23 @@ impl ProcessHost {
         peer: ReplicaName,
         request: &PeerRequest,
     ) -> CallResult<T> {
-        let find_link = || replica.list_links().into_iter().find(|link| link.peer == peer);
+        let link = replica.list_links().into_iter().find(|link| link.peer == peer);
         let own_name = replica.config().origin.replica;
-        let link = find_link().ok_or_else(|| format!("it is unreachable from {own_name}"))?;
+        let link = link.ok_or_else(|| format!("it is unreachable from {own_name}"))?;
+        self.call_link(replica, link, request).await
+    }
+
+    /// Waits for the response for as long as `link` stays open.
+    pub async fn call_link<T: DeserializeOwned>(
+        &self,
+        replica: &Replica,
+        link: Link,
+        request: &PeerRequest,
+    ) -> CallResult<T> {
         let id = self.calls.next_id.fetch_add(1, Ordering::Relaxed);
         let (sender, mut receiver) = oneshot::channel();
-        {
-            let mut pending = self.calls.pending.lock();
-            pending.retain(|_, sender| !sender.is_closed());
-            pending.insert((link, id), sender);
-        }
+        self.calls.pending.lock().insert((link, id), sender);
+        let _registration = PendingCall { calls: &self.calls, key: (link, id) };
         self.send_message(link, Channel::Control, encode_call(id, false, request));
         loop {
             if let Ok(payload) = timeout(LINK_CHECK_INTERVAL, &mut receiver).await {
@@ -95,7 +116,8 @@ impl ProcessHost {
                 return serde_json::from_slice(&payload)
                     .map_err(|error| format!("its response is invalid: {error}"))?;
             }
-            if find_link() != Some(link) {
+            if !replica.list_links().contains(&link) {
+                let own_name = replica.config().origin.replica;
                 return Err(format!("its link to {own_name} was closed"));
             }
         }

@@ -1,6 +1,14 @@
 """Faults in a history's concurrent updates, repeated adds and conflicts."""
 
-from tools.blackbox.checks import conflicts, erasure, held_versions, reads, versions, writes
+from tools.blackbox.checks import (
+    conditional_writes,
+    conflicts,
+    erasure,
+    held_versions,
+    reads,
+    versions,
+    writes,
+)
 from tools.blackbox.tests.planted_faults.registry import detected_by
 from tools.blackbox.tests.planted_faults.time_faults import add_clock_reading, add_late_put
 from tools.blackbox.tests.sample_history import FIRST, SECOND, create_operation
@@ -18,6 +26,29 @@ def add_merged_updates(history):
     trace = {"current": dict(key), "history": [dict(text), dict(put)], "fields": fields}
     history.add_read("merged trace", "trace", {"id": "b"}, trace)
     history.include_in_final_state(row_count=4)
+
+
+def add_rival_updates(history, *outages):
+    """Both replicas accept one ETag in turn, after each of `outages` has begun."""
+    for link, state in outages:
+        history.add_control("reachability", links=[link], state=state)
+    add_merged_updates(history)
+    for name in ("text", "key"):
+        history.requests[name]["if_match"] = "batch/b"
+
+
+def add_rival_updates_in_a_partition(history):
+    add_rival_updates(history, (("r1-1", "r2-1"), "cut"), (("r2-1", "added"), "cut"))
+
+
+@detected_by(conditional_writes.check_single_winners)
+def accept_one_etag_twice(history):
+    add_rival_updates(history)
+
+
+@detected_by(conditional_writes.check_single_winners)
+def accept_one_etag_again_after_a_crash(history):
+    add_rival_updates(history, (("r1-1", None), "stopped"))
 
 
 def add_merging_update(history):

@@ -196,7 +196,17 @@ impl RequestExecutor {
     }
 
     /// Submits `write` within the tenant's share of the commit queue, and waits for its result.
-    pub async fn commit_write(&mut self, mut write: PreparedWrite) -> ApiResult<WriteResponse> {
+    pub async fn commit_write(&mut self, write: PreparedWrite) -> ApiResult<WriteResponse> {
+        self.commit_with_guard(write, ()).await
+    }
+
+    /// Like `commit_write`, but keeps `guard` until the write has its result, also if the request
+    /// is dropped before.
+    pub async fn commit_with_guard(
+        &mut self,
+        mut write: PreparedWrite,
+        guard: impl Send + 'static,
+    ) -> ApiResult<WriteResponse> {
         write.api_key = self.key.clone();
         let queue_permit = match write.byte_count() {
             ..=MAX_UNCOUNTED_WRITE_BYTES => None,
@@ -207,7 +217,7 @@ impl RequestExecutor {
         let memory = self.memory.take();
         let (sender, receiver) = oneshot::channel();
         let send_result = move |result| {
-            drop(queue_permit);
+            drop((queue_permit, guard));
             _ = sender.send((result, memory));
         };
         self.api.replica.submit_write(write, Box::new(send_result));
