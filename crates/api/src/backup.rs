@@ -1,6 +1,6 @@
 //! Bodies of the routes under `/v1/backups`.
 
-use recallstore_model::{DateTime, Origin, Shard, ShardId, ShardRange};
+use recallstore_model::{DateTime, Origin, Shard, ShardId, ShardRange, Timestamp};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -26,6 +26,9 @@ pub struct OpenBackupResponse {
     pub page_count: usize,
     /// The size of all pages.
     pub byte_count: u64,
+    /// Whether the tombstone of a delete beyond the request's `since` may have been dropped.
+    #[serde(default)]
+    pub may_lack_deletes: bool,
     pub source: BackupSource,
 }
 
@@ -52,6 +55,10 @@ pub struct BackupSource {
     pub watermark: Watermark,
     /// The API keys that are not revoked.
     pub active_key_ids: Vec<String>,
+    /// The log has no version below an earlier delete. `restore replica` needs a time that is not
+    /// below the cluster's horizon.
+    #[serde(default, with = "text")]
+    pub clean_time: Timestamp,
 }
 
 impl BackupSource {

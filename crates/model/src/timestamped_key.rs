@@ -47,6 +47,10 @@ impl Timestamp {
         Self(self.0.saturating_add(STEP_NANOSECONDS))
     }
 
+    pub fn truncate_to_second(self) -> Self {
+        Self(self.0 - self.0 % 1_000_000_000)
+    }
+
     /// Returns zero if `earlier` is later.
     pub fn duration_since(self, earlier: Self) -> Duration {
         Duration::from_nanos(self.0.saturating_sub(earlier.0))

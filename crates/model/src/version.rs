@@ -23,22 +23,26 @@ pub struct Version {
 }
 
 impl Version {
-    /// The generation of an import, and of an add before disk format 5.
+    /// The generation of an import, and of an add before disk format 5, counted from the horizon.
     pub const IMPORT_GENERATION: Timestamp = Timestamp(0);
-    /// The generation of an add. It is above those that repairs of an import start, 1 ns apart.
+    /// The same for an add. It is above those that repairs of an import start, 1 ns apart.
     pub const ADD_GENERATION: Timestamp = Timestamp(1_000_000);
 
-    /// Whether an add or import started the generation, and not a put, a delete or a repair.
+    /// Whether an add or import started the generation, and not a put, a delete or a repair. A
+    /// horizon is a whole second. So can be the generation of a put or delete, which is its `creation`.
     #[inline]
-    pub fn has_initial_generation(&self) -> bool {
-        [Self::IMPORT_GENERATION, Self::ADD_GENERATION].contains(&self.generation)
+    pub fn has_initial_generation(&self, creation: Timestamp) -> bool {
+        let horizon = self.generation.truncate_to_second();
+        [Self::IMPORT_GENERATION, Self::ADD_GENERATION]
+            .contains(&Timestamp(self.generation.0 - horizon.0))
+            && (horizon == Timestamp(0) || self.generation != creation)
     }
 
     /// Returns the generation in ETags and traces, where every initial one is zero. The attempts of
     /// one add can have different initial generations.
     #[inline]
-    pub fn get_public_generation(&self) -> Timestamp {
-        if self.has_initial_generation() { Timestamp(0) } else { self.generation }
+    pub fn get_public_generation(&self, creation: Timestamp) -> Timestamp {
+        if self.has_initial_generation(creation) { Timestamp(0) } else { self.generation }
     }
 
     /// Returns the timestamp of the entry that has this version and `creation`.

@@ -27,7 +27,7 @@ pub enum Worker {
     Scrub,
     /// Counts the writes that lost to a concurrent one.
     Conflicts,
-    /// Measures the ages of entries, and persists them with the clocks.
+    /// Measures the ages of entries, persists them with the clocks, and logs the checkpoints.
     Checkpoint,
 }
 

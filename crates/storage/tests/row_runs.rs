@@ -100,8 +100,13 @@ impl Store {
 
     fn merge_runs(&mut self, aged: &VersionVector) {
         let writer = self.create_run_writer(LogPosition(0));
-        let filter =
-            MergeFilter { log: &self.log, aged, shard: &Default::default(), checks_winners: false };
+        let filter = MergeFilter {
+            log: &self.log,
+            aged,
+            shard: &Default::default(),
+            request_retention: std::time::Duration::from_hours(2),
+            checks_winners: false,
+        };
         let merged = RowRun::merge_runs(&self.runs, writer, filter).unwrap();
         self.runs = vec![Arc::new(merged)];
     }

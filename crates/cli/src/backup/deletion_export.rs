@@ -121,6 +121,12 @@ async fn export_shard(
         "{} is a backup of another cluster, or is older than this cluster's restore",
         backup.path.display()
     );
+    ensure!(
+        !download.backup.may_lack_deletes,
+        "the last export for {} is older than the tombstone retention, so the cluster may have \
+         dropped deletes that it lacks; take a new backup, and export its deletions to a new path",
+        backup.path.display()
+    );
     let watermark = if is_corrupt {
         // The next export may read an intact copy of what a corrupt log lacks.
         exported.clone()

@@ -70,10 +70,12 @@ impl RunBuilder {
         Ok(())
     }
 
-    /// Assigns everything since the previous call, at least one record, to `name`.
+    /// Assigns everything since the previous call to `name`. Without a record, the run omits `name`.
     pub fn finish_assistant(&mut self, name: &[u8]) -> StorageResult<()> {
         BlockKind::ALL.into_iter().try_for_each(|kind| self.write_chunk(kind, true))?;
-        self.footer.push_assistant(name, &mut self.assistant);
+        if !self.assistant.blocks.is_empty() {
+            self.footer.push_assistant(name, &mut self.assistant);
+        }
         self.tombstone_count = 0;
         Ok(())
     }

@@ -58,6 +58,11 @@ impl Ancestor {
     /// An import precedes every other write of its id, and every erase of its assistant.
     pub const IMPORT: Self =
         Self { generation: Version::IMPORT_GENERATION, creation: Timestamp(0) };
+
+    /// Raises the generation of an add or import above the tombstones before `horizon`.
+    pub fn with_horizon(self, horizon: Timestamp) -> Self {
+        Self { generation: Timestamp(horizon.0 + self.generation.0), ..self }
+    }
 }
 
 /// One operation whose fields are within the limits.

@@ -51,7 +51,7 @@ impl Position {
     pub fn new(generation: Timestamp, revisions: &FieldRevisions<'_>, field: FieldId) -> Self {
         // An update in the batch of a put is a part of that put.
         let normalize = |revision: Revision| {
-            if revision.timestamp > generation { revision } else { Revision::default() }
+            if revision.follows_generation(generation) { revision } else { Revision::default() }
         };
         let (container, latest) = revisions.get_rank(field);
         // A later embedding does not move its text.

@@ -96,6 +96,14 @@ impl Revision {
         Self { timestamp: Timestamp(0), writer: WriterId(!date.0.cast_unsigned()) }
     }
 
+    /// Whether an update with this revision is later than the write that started `generation`. The
+    /// revisions of imports count from their horizon, which is a whole second.
+    pub fn follows_generation(self, generation: Timestamp) -> bool {
+        let start =
+            if self.is_from_import() { generation.truncate_to_second() } else { Timestamp(0) };
+        self.timestamp.0 > generation.0 - start.0
+    }
+
     /// The revisions of imports count from zero. Those of all other writes are times, far above.
     pub fn is_from_import(self) -> bool {
         self.timestamp.0 <= u32::MAX.into()

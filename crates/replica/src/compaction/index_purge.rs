@@ -6,6 +6,7 @@ use recallstore_storage::{Directory, LogRange, Marker, Run, StorageError, Storag
 use super::Compactor;
 use super::context::CompactionContext;
 use super::schedule::PURGE_MARKER;
+use super::tombstones::get_first_end;
 
 /// While a purge merges the index, the value for `PURGE_MARKER` once that is done. Otherwise zero.
 const INDEX_PURGE_MARKER: Marker<1> = Marker { suffix: ".erasing" };
@@ -36,6 +37,15 @@ impl Compactor {
         end: LogPosition,
         purge_time: Timestamp,
     ) -> StorageResult<bool> {
+        // The next drop of tombstones waits for this merge, and the previous one frees its rows in it.
+        let merges_rows = {
+            let snapshot = self.store.borrow_snapshot();
+            snapshot.control.checkpoints.get_horizon() > Timestamp(0)
+                && get_first_end(&snapshot.layout.row_runs) < end
+        };
+        if merges_rows && let Err(error) = self.lsm.merge_row_runs(Some(end)) {
+            context.report_storage_error(&error);
+        }
         // A run holds no dead content of its own range, so one run must cover everything.
         if self.get_first_index_range().end < end {
             let has_space = self.volume.disk.get_free_bytes()? >= self.count_index_bytes(end);

@@ -117,8 +117,11 @@ impl Compactor {
             }
             // It would remove nothing, and the next one could be too late for the deadline.
             None if self.store.borrow_snapshot().aged.is_incomplete => None,
-            None => (passes.schedule.is_purge_due(context.read_version_clock()))
-                .then_some(PurgeCause::Schedule),
+            None => {
+                let has_tombstones = self.store.borrow_snapshot().rows().count_tombstones() > 0;
+                (passes.schedule.is_purge_due(context.read_version_clock(), has_tombstones))
+                    .then_some(PurgeCause::Schedule)
+            }
         };
         let is_requested = slot.as_ref().is_none_or(|pending| pending.yields_to_request(now))
             && std::mem::take(&mut self.report.lock().is_purge_requested);

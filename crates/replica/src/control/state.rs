@@ -3,8 +3,8 @@
 use std::sync::atomic::Ordering;
 
 use recallstore_model::{
-    Entry, ErrorCode, KeyId, KeyRecord, LossRecord, LossTable, MemberRecord, Origin, ReplicaName,
-    SYSTEM_ASSISTANT, Sequence, SplitRecord, StoreError,
+    CheckpointTable, Entry, ErrorCode, KeyId, KeyRecord, LossRecord, LossTable, MemberRecord,
+    Origin, ReplicaName, SYSTEM_ASSISTANT, Sequence, SplitRecord, StoreError,
 };
 use recallstore_storage::{RowKey, StorageResult};
 
@@ -23,6 +23,7 @@ pub(crate) struct ControlState {
     pub member_changes: imbl::OrdSet<MemberRecord>,
     pub split_records: imbl::OrdSet<SplitRecord>,
     pub losses: LossTable,
+    pub checkpoints: CheckpointTable,
     /// The entry of each member change, after the name of the changed member.
     pub member_change_entries: imbl::OrdSet<(ReplicaName, Origin, Sequence)>,
     /// False while corruption hides entries from before this start, any of which may be a revocation.
@@ -43,6 +44,7 @@ impl ControlState {
         }
         self.split_records.extend(SplitRecord::from_entry(entry));
         self.losses.apply_entry(entry);
+        self.checkpoints.apply_entry(entry);
         let event = KeyEvent { version: Some(entry.version()), date: entry.created_at() };
         // A corrupt id names no key, so even an unverified loss of a revocation can stand for it.
         if let Some(LossRecord::Declared(loss)) = LossRecord::from_entry(entry)
@@ -66,6 +68,7 @@ impl ControlState {
         self.member_change_entries.extend(other.member_change_entries);
         self.split_records.extend(other.split_records);
         self.losses.merge_table(other.losses);
+        self.checkpoints.merge_table(other.checkpoints);
         self.keys.merge_table(other.keys);
     }
 
@@ -91,6 +94,9 @@ impl ControlState {
     pub fn find_entry_text(&self, entry_id: &str) -> Option<String> {
         if let Some(text) = self.losses.find_record_text(entry_id) {
             return Some(text.to_owned());
+        }
+        if let Some(text) = self.checkpoints.find_record_text(entry_id) {
+            return Some(text);
         }
         if let Some(id) = KeyId::parse(entry_id) {
             return Some(self.keys.find_key(id)?.record.encode());

@@ -1,9 +1,10 @@
 //! Pins the log of one snapshot, so that a client can copy it (journal/backup.md).
 
-use recallstore_model::{ErrorCode, KeyId, StoreError, VersionVector};
+use recallstore_model::{ErrorCode, KeyId, StoreError, Timestamp, VersionVector};
 use recallstore_storage::{LogRange, SalvageFile, StoredPage, read_synced_sequences};
 
 use crate::Replica;
+use crate::store::snapshot::Snapshot;
 
 const PAGE_BYTES: usize = 4 << 20;
 
@@ -14,6 +15,10 @@ pub struct PinnedLog {
     pub watermark: VersionVector,
     pub active_key_ids: Vec<KeyId>,
     pub pages: Vec<StoredPage>,
+    /// The clean time that a restore of the pages has.
+    pub clean_time: Timestamp,
+    /// Whether a delete beyond the caller's `since` may have been dropped.
+    pub may_lack_deletes: bool,
 }
 
 impl Replica {
@@ -24,7 +29,8 @@ impl Replica {
 
     /// Pins the whole log and the salvage files. The watermark covers every synced entry, but the
     /// pages can omit, repeat or have corrupt bytes of any entry. The key ids are omitted. It blocks.
-    pub fn pin_corrupt_log(&self) -> Result<PinnedLog, StoreError> {
+    pub fn pin_corrupt_log(&self, since: &VersionVector) -> Result<PinnedLog, StoreError> {
+        let earlier_clean_time = self.get_backup_clean_time();
         let generation = self.compactor.get_log_generation();
         let build_error = |message: String| StoreError::new(ErrorCode::CatchingUp, message);
         let files = (self.repairer.list_salvage_contents())
@@ -44,7 +50,14 @@ impl Replica {
         let mut pages = snapshot.log.split_into_pages(snapshot.log.range(), PAGE_BYTES);
         pages.extend(salvage_pages);
         pages.iter_mut().for_each(|page| page.tolerate_read_errors(&self.volume));
-        Ok(PinnedLog { generation, watermark, active_key_ids: Vec::new(), pages })
+        Ok(PinnedLog {
+            generation,
+            watermark,
+            active_key_ids: Vec::new(),
+            pages,
+            clean_time: earlier_clean_time.min(self.get_backup_clean_time()),
+            may_lack_deletes: may_lack_deletes(&snapshot, since),
+        })
     }
 
     /// Pins a suffix of the log that has every entry beyond `since`.
@@ -53,6 +66,7 @@ impl Replica {
         since: &VersionVector,
         allow_stale: bool,
     ) -> Result<PinnedLog, StoreError> {
+        let earlier_clean_time = self.get_backup_clean_time();
         // Loaded first, so that the snapshot is at least as new.
         let generation = self.compactor.get_log_generation();
         if allow_stale && self.repairer.has_salvage_files() {
@@ -76,6 +90,22 @@ impl Replica {
             watermark: snapshot.watermark.clone(),
             active_key_ids: snapshot.control.list_active_ids()?,
             pages: snapshot.log.split_into_pages(LogRange { start, end }, PAGE_BYTES),
+            clean_time: earlier_clean_time.min(self.get_backup_clean_time()),
+            may_lack_deletes: may_lack_deletes(&snapshot, since),
         })
     }
+
+    /// It can rise and fall at any time, so the lower reading from before and after a pin counts.
+    fn get_backup_clean_time(&self) -> Timestamp {
+        self.update_core(|core, _| core.replicator.get_backup_clean_time())
+    }
+}
+
+/// Only the deletes in the cut of the horizon's own checkpoint can have been dropped.
+fn may_lack_deletes(snapshot: &Snapshot, since: &VersionVector) -> bool {
+    let table = &snapshot.control.checkpoints;
+    table
+        .collect_cut(table.get_horizon())
+        .iter()
+        .any(|(origin, last)| !since.contains(origin, last))
 }

@@ -11,9 +11,6 @@ use recallstore_model::{
 
 use crate::WriteOptions;
 
-/// A timestamped key is accepted for this long, or for the history retention if that is longer.
-const MIN_KEY_LIFETIME: Duration = Duration::from_hours(1);
-
 #[derive(Clone, Copy)]
 pub(super) struct WriteTiming {
     /// The time in the idempotency key or in `Recall-Key-Time`, or `None` if the commit chooses one.
@@ -54,6 +51,15 @@ impl WriteTiming {
         self.key_timestamp
     }
 
+    /// Returns the time in the key, or else the version time of the request's arrival.
+    pub fn get_request_time(&self) -> Timestamp {
+        self.key_timestamp.unwrap_or(self.arrival_time)
+    }
+
+    pub fn arrival_time(&self) -> Timestamp {
+        self.arrival_time
+    }
+
     /// Whether every repeat has the same time. That of an opaque key can have another one, or none.
     pub fn has_timestamped_key(&self) -> bool {
         self.has_timestamped_key
@@ -89,18 +95,25 @@ impl WriteTiming {
     }
 
     /// Refuses an unacceptable key, and suggests a time that is at least `clock_time`.
-    pub fn check_key(&self, retention: Duration, clock_time: Timestamp) -> Result<(), StoreError> {
+    pub fn check_key(
+        &self,
+        key_lifetime: Duration,
+        clock_time: Timestamp,
+    ) -> Result<(), StoreError> {
         let Some(timestamp) = self.key_timestamp else { return Ok(()) };
         let Self { held_timestamp: held, preceding_timestamp: preceding, .. } = *self;
         let max_age = if self.is_first_attempt {
             MAX_CLOCK_ERROR + self.upload_duration
         } else {
-            retention.max(MIN_KEY_LIFETIME)
+            key_lifetime
         };
         let cause = if timestamp > self.arrival_time + MAX_CLOCK_ERROR {
             format!("is more than {MAX_CLOCK_ERROR:?} ahead of Recall-Time")
         } else if timestamp < self.arrival_time - max_age {
             format!("is more than {max_age:?} old")
+        } else if timestamp < clock_time - 2 * key_lifetime {
+            // A checkpoint relies on this bound, however long the request has waited.
+            format!("is more than {:?} old", 2 * key_lifetime)
         } else if timestamp <= preceding {
             format!("is not later than {preceding}, the time of Recall-Token or of If-Match")
         } else if timestamp <= held && self.is_first_attempt {
@@ -141,7 +154,7 @@ mod tests {
             let (key, now) = (TimestampedKey::format(timestamp, "n"), to_timestamp(NOW));
             let mut timing = WriteTiming::new(Some(key.as_bytes()), &options, now).unwrap();
             timing.record_held_version(to_timestamp(held));
-            timing.check_key(Duration::ZERO, now)
+            timing.check_key(Duration::from_hours(1), now)
         };
         (check_key(to_timestamp(key)))
             .inspect_err(|error| assert_eq!(check_key(error.timestamp.unwrap()), Ok(())))

@@ -8,9 +8,10 @@ mod set;
 mod writer;
 
 use std::fmt;
+use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
-use recallstore_model::{Incarnation, LogLocation, LogPosition, Shard, VersionVector};
+use recallstore_model::{Incarnation, LogLocation, LogPosition, Shard, Timestamp, VersionVector};
 
 pub use file::{BlockHandle, RunFile};
 pub use set::{RunSet, remove_run_file};
@@ -76,6 +77,8 @@ pub struct Coverage {
     /// The size of `range` in the log when the run was written. What compaction has removed from
     /// the log since then is dead in the run too.
     pub stored_bytes: u64,
+    /// The horizon of the log's `DropPoint` when the run was written.
+    pub drop_horizon: Timestamp,
 }
 
 /// What a merge may omit from its output.
@@ -85,6 +88,8 @@ pub struct MergeFilter<'a> {
     pub log: &'a LogReader,
     /// The rows of these requests may go.
     pub aged: &'a VersionVector,
+    /// The row of an aged request with an intact frame stays this long.
+    pub request_retention: Duration,
     /// The index records of the assistants outside this shard go.
     pub shard: &'a Shard,
     /// Whether to look up the greatest version of each key in `log` too. That takes a cache miss for

@@ -115,20 +115,29 @@ impl Api {
     async fn open_backup(&'static self, body: &mut RequestBody) -> ApiResult {
         let request: OpenBackupRequest = body.parse_json().await?;
         let pin_log = move || {
+            let since = VersionVector::from(&request.since);
             if request.allow_corrupt {
-                self.replica.pin_corrupt_log()
+                self.replica.pin_corrupt_log(&since)
             } else {
-                self.replica.pin_log(&VersionVector::from(&request.since), request.allow_stale)
+                self.replica.pin_log(&since, request.allow_stale)
             }
         };
-        let PinnedLog { generation, watermark, active_key_ids, pages } =
-            body.executor.run_job(pin_log).await??;
+        let PinnedLog {
+            generation,
+            watermark,
+            active_key_ids,
+            pages,
+            clean_time,
+            may_lack_deletes,
+        } = body.executor.run_job(pin_log).await??;
         let config = self.replica.config();
         Ok(render_small_json(&OpenBackupResponse {
             page_count: pages.len(),
             byte_count: pages.iter().map(|page| page.byte_count as u64).sum(),
             id: self.backups.insert_backup(generation, pages)?,
+            may_lack_deletes,
             source: BackupSource {
+                clean_time,
                 format_version: BACKUP_FORMAT_VERSION,
                 cluster_id: config.cluster_id.to_string(),
                 restored_at: config.restored_at,

@@ -1,0 +1,156 @@
+//! Decides which deletes may be dropped, and prepares the runs for that
+//! (journal/tombstone-horizon.md).
+//!
+//! A run keeps the record of a compacted version until a merge joins it with its delete. So the
+//! order is: merge the runs up to the horizon's checkpoint, advance the log's `DropPoint`, drop the
+//! deletes from the log, and let later merges omit their rows and index records.
+
+use recallstore_model::{
+    Checkpoint, Dependencies, Incarnation, LogPosition, SYSTEM_ASSISTANT, Sequence, Timestamp,
+};
+use recallstore_storage::{
+    Directory, DropPoint, ExecutionMode, LogRange, Row, RowKey, Run, RunSet, StorageResult,
+};
+
+use super::Compactor;
+use crate::store::snapshot::Snapshot;
+
+/// The deletes that one horizon allows to drop.
+pub(crate) struct DroppableDeletes {
+    horizon: Timestamp,
+    /// The cut of the checkpoint whose time is `horizon`. A disk with that clean time may store a
+    /// version below any other delete, however old that is.
+    cut: Dependencies,
+    /// The checkpoint that names `horizon`. The compacted range of a dropped delete depends on it.
+    pub record: (Incarnation, Sequence),
+}
+
+impl DroppableDeletes {
+    /// Returns the deletes that the log's drop point allows.
+    pub fn for_drop_point(snapshot: &Snapshot) -> Option<Self> {
+        let horizon = snapshot.log.drop_point.horizon;
+        let mut checkpoints = snapshot.control.checkpoints.iter_horizons();
+        Self::new(snapshot, checkpoints.find(|checkpoint| checkpoint.record.horizon <= horizon)?)
+    }
+
+    /// Returns `None` while corruption hides the loss records, which name the deletes that must stay.
+    fn new(snapshot: &Snapshot, Checkpoint { record, entry_id, .. }: &Checkpoint) -> Option<Self> {
+        snapshot.control.is_loaded.then(|| Self {
+            horizon: record.horizon,
+            cut: snapshot.control.checkpoints.collect_cut(record.horizon),
+            record: *entry_id,
+        })
+    }
+
+    #[inline]
+    pub fn contains(&self, snapshot: &Snapshot, row: &Row) -> bool {
+        row.version.generation < self.horizon
+            && snapshot.is_exported_delete(row)
+            && self.cut.contains(row.version.incarnation, row.version.sequence)
+    }
+}
+
+/// Whether a repair may replace a corrupt entry by the compacted range of a dropped delete.
+pub(crate) enum DropPermission {
+    /// The entry is no delete below a horizon.
+    NotDroppable,
+    Pending,
+    /// The range must depend on this checkpoint.
+    Granted((Incarnation, Sequence)),
+}
+
+impl Compactor {
+    /// Advances the drop point to the greatest horizon that is due at the version time `time`, and
+    /// whose checkpoint is in the first run of the rows and of the index.
+    pub(super) fn advance_drop_point(&self, time: Timestamp) -> StorageResult<()> {
+        let snapshot = self.store.load_snapshot();
+        let layout = &snapshot.layout;
+        let merged_end = get_first_end(&layout.row_runs).min(get_first_end(&layout.index_runs));
+        for checkpoint in snapshot.control.checkpoints.iter_horizons() {
+            if checkpoint.record.horizon <= snapshot.log.drop_point.horizon {
+                break;
+            }
+            if self.is_horizon_due(checkpoint, time)
+                && let Some(point) = locate_checkpoint(&snapshot, checkpoint)?
+                && point.position <= merged_end
+            {
+                return self.publish_drop_point(point).map(drop);
+            }
+        }
+        Ok(())
+    }
+
+    /// Prepares the drop of the corrupt entry of `row`, of which a peer may have no copy any more.
+    /// An index merge could wait for a rebuild that the corruption blocks, so it discards the runs.
+    pub fn request_drop(&self, row: &Row, time: Timestamp) -> StorageResult<DropPermission> {
+        let snapshot = self.store.load_snapshot();
+        let is_droppable = |checkpoint: &&Checkpoint| {
+            DroppableDeletes::new(&snapshot, checkpoint)
+                .is_some_and(|deletes| deletes.contains(&snapshot, row))
+        };
+        let checkpoints = snapshot.control.checkpoints.iter_horizons().take_while(is_droppable);
+        let Some(checkpoint) = checkpoints.last() else { return Ok(DropPermission::NotDroppable) };
+        let granted = DropPermission::Granted(checkpoint.entry_id);
+        if checkpoint.record.horizon <= snapshot.log.drop_point.horizon {
+            return Ok(granted);
+        }
+        let point = locate_checkpoint(&snapshot, checkpoint)?;
+        let Some(point) = point.filter(|_| self.is_horizon_due(checkpoint, time)) else {
+            return Ok(DropPermission::Pending);
+        };
+        if get_first_end(&snapshot.layout.row_runs) < point.position {
+            self.request_seal(point.position);
+            self.lsm.merge_row_runs(Some(point.position))?;
+            return Ok(DropPermission::Pending);
+        }
+        let range = LogRange { start: LogPosition(0), end: point.position };
+        let Some((_claim, index_end)) =
+            self.store.claim_range(Directory::Index, |snapshot, busy| {
+                let is_idle = !busy.iter().any(|other| other.overlaps(range));
+                is_idle.then(|| (range, get_first_end(&snapshot.layout.index_runs)))
+            })
+        else {
+            return Ok(DropPermission::Pending);
+        };
+        if index_end < point.position {
+            tracing::debug!("discarding the index runs before a dropped delete");
+            self.lsm.drop_index_runs(|run| run.overlaps(range));
+        }
+        Ok(if self.publish_drop_point(point)? { granted } else { DropPermission::Pending })
+    }
+
+    /// Until then an add can still get a generation below the horizon's deletes.
+    fn is_horizon_due(&self, checkpoint: &Checkpoint, time: Timestamp) -> bool {
+        time >= checkpoint.record.effective_at + self.config.settings.compute_max_backdating()
+    }
+
+    /// Returns false while another thread does the same.
+    fn publish_drop_point(&self, point: DropPoint) -> StorageResult<bool> {
+        let Some(_guard) = self.drop_point_lock.try_lock() else { return Ok(false) };
+        let previous = self.store.borrow_snapshot().log.drop_point;
+        if point.horizon > previous.horizon {
+            let point = DropPoint { position: point.position.max(previous.position), ..point };
+            point.save(&self.volume)?;
+            self.store.publish_snapshot(|next| next.log.drop_point = point);
+            tracing::debug!("advanced the drop point");
+        }
+        Ok(true)
+    }
+}
+
+/// Returns the drop point of the horizon that `checkpoint` names. Every version below that horizon's
+/// deletes was compacted before the checkpoint arrived.
+fn locate_checkpoint(
+    snapshot: &Snapshot,
+    checkpoint: &Checkpoint,
+) -> StorageResult<Option<DropPoint>> {
+    let key = RowKey::for_memory(SYSTEM_ASSISTANT, &checkpoint.id);
+    let row = snapshot.rows().find_winner(key, ExecutionMode::Blocking)?;
+    Ok(row.map(|row| DropPoint { horizon: checkpoint.record.horizon, position: row.position + 1 }))
+}
+
+/// Returns zero if no run starts at the beginning of the log.
+pub(super) fn get_first_end<R: Run>(runs: &RunSet<R>) -> LogPosition {
+    let range = runs.first().map(|run| run.file().range());
+    range.filter(|range| range.start == LogPosition(0)).unwrap_or_default().end
+}

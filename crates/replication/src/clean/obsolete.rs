@@ -1,0 +1,155 @@
+//! Refuses the links of an *obsolete* disk, and counts the entries that only that disk holds.
+//!
+//! Such a disk may store a version whose tombstone the members have dropped. It hands over nothing,
+//! because even a new update could revive a deleted memory.
+
+use std::collections::BTreeMap;
+
+use recallstore_model::{Incarnation, ReplicaName, Sequence, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::CleanState;
+use crate::{AdmissionError, Replicator};
+
+/// Keeps a greeting within the size limit of a handshake.
+const MAX_PROBED_ORIGIN_COUNT: usize = 32;
+
+/// The part of a greeting that concerns the checkpoints.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CleanHello {
+    state: CleanState,
+    /// Only from an obsolete disk: the origins whose last sequences it asks for.
+    probed_origins: Vec<Incarnation>,
+    /// The answers to the `probed_origins` of the receiver's previous greeting.
+    held_sequences: Vec<(Incarnation, Sequence)>,
+}
+
+#[derive(Default)]
+pub(super) struct EntryProbes {
+    /// The origins that each obsolete peer has asked for last.
+    by_peer: BTreeMap<ReplicaName, Vec<Incarnation>>,
+    /// On an obsolete disk, the greatest sequence of each origin that a member has reported.
+    held_by_members: BTreeMap<Incarnation, Sequence>,
+}
+
+/// The side of a link whose disk is obsolete.
+pub(super) enum ObsoleteDisk {
+    Own,
+    Peer,
+}
+
+impl CleanState {
+    /// Whether a disk with this state is obsolete by the horizons of `other`.
+    fn is_obsolete_for(&self, other: &Self) -> bool {
+        self.clean.is_some_and(|clean| {
+            clean.time < other.horizon || clean.max_time < other.announced_horizon
+        })
+    }
+}
+
+impl Replicator {
+    /// The result never returns to false, because the disk links to no peer from then on.
+    pub fn is_obsolete(&self) -> bool {
+        self.clean.state.is_obsolete_for(&self.clean.state)
+    }
+
+    /// Call with the greatest horizon in the log.
+    pub fn record_logged_horizon(&mut self, horizon: Timestamp) {
+        self.raise_horizons(horizon, horizon);
+    }
+
+    pub(crate) fn build_clean_hello(&self, receiver: ReplicaName) -> CleanHello {
+        let probed = self.clean.probes.by_peer.get(&receiver).filter(|_| !self.is_obsolete());
+        let get_sequence = |origin: &Incarnation| (*origin, self.durable.get(*origin));
+        CleanHello {
+            state: CleanState {
+                announced_horizon: self.clean.state.announced_horizon,
+                ..self.get_clean_state()
+            },
+            probed_origins: self.list_probed_origins(),
+            held_sequences: probed.into_iter().flatten().map(get_sequence).collect(),
+        }
+    }
+
+    /// Fails if either disk is obsolete.
+    pub(crate) fn check_clean_hello(
+        &mut self,
+        name: ReplicaName,
+        hello: &CleanHello,
+    ) -> Result<(), AdmissionError> {
+        match self.compare_horizons(&hello.state) {
+            Ok(()) => Ok(()),
+            Err(ObsoleteDisk::Own) => {
+                self.record_held_sequences(&hello.held_sequences);
+                Err(AdmissionError::ObsoleteDisk(name))
+            }
+            Err(ObsoleteDisk::Peer) => {
+                tracing::debug!("refusing an obsolete peer");
+                self.clean.probes.by_peer.insert(name, hello.probed_origins.clone());
+                Err(AdmissionError::ObsoletePeer(name))
+            }
+        }
+    }
+
+    /// Counts the entries of this obsolete disk that the members have reported as missing.
+    pub(crate) fn count_obsolete_entries(&self) -> u64 {
+        (self.clean.probes.held_by_members.iter())
+            .map(|(origin, held)| self.durable.get(*origin).0.saturating_sub(held.0))
+            .fold(0, u64::saturating_add)
+    }
+
+    /// Takes the horizons of `other` if they are greater, and fails if either disk is obsolete.
+    pub(super) fn compare_horizons(&mut self, other: &CleanState) -> Result<(), ObsoleteDisk> {
+        self.raise_horizons(other.announced_horizon, other.horizon);
+        if self.is_obsolete() {
+            Err(ObsoleteDisk::Own)
+        } else if other.is_obsolete_for(&self.clean.state) {
+            Err(ObsoleteDisk::Peer)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn raise_horizons(&mut self, announced_horizon: Timestamp, horizon: Timestamp) {
+        let (was_obsolete, state) = (self.is_obsolete(), &mut self.clean.state);
+        state.horizon = state.horizon.max(horizon);
+        state.announced_horizon = state.announced_horizon.max(announced_horizon).max(horizon);
+        if !was_obsolete && self.is_obsolete() {
+            tracing::error!(
+                "this disk is older than the tombstone retention, and must be replaced"
+            );
+            self.list_links().into_iter().for_each(|link| self.close_link(link));
+            self.is_view_stale = true;
+        }
+    }
+
+    /// Lists the origins that no member has reported in full, those without any report first.
+    fn list_probed_origins(&self) -> Vec<Incarnation> {
+        if !self.is_obsolete() {
+            return Vec::new();
+        }
+        let get_held =
+            |origin: &Incarnation| self.clean.probes.held_by_members.get(origin).copied();
+        let origins = self
+            .durable
+            .iter()
+            .filter(|(origin, last)| get_held(&origin.incarnation) < Some(*last));
+        let mut origins = Vec::from_iter(origins.map(|(origin, _)| origin.incarnation));
+        origins.sort_by_key(|origin| get_held(origin).is_some());
+        origins.truncate(MAX_PROBED_ORIGIN_COUNT);
+        origins
+    }
+
+    fn record_held_sequences(&mut self, held_sequences: &[(Incarnation, Sequence)]) {
+        let previous_count = self.count_obsolete_entries();
+        for &(origin, sequence) in held_sequences {
+            let held = self.clean.probes.held_by_members.entry(origin).or_default();
+            *held = sequence.max(*held);
+        }
+        let entry_count = self.count_obsolete_entries();
+        if entry_count != previous_count {
+            tracing::warn!(entry_count, "this obsolete disk holds entries that the members lack");
+            self.is_view_stale = true;
+        }
+    }
+}

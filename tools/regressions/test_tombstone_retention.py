@@ -1,0 +1,124 @@
+"""Deletes leave every file after the tombstone retention, and no old disk revives a memory."""
+
+import asyncio
+import re
+import urllib.request
+
+from tools.regressions.support import ApiClient, run_cli, run_cluster
+
+TUNING = {
+    "history_retention_seconds": 1,
+    "min_key_lifetime_seconds": 1,
+    "tombstone_retention_seconds": 4,
+}
+DELETED_ID = "id-of-a-deleted-memory"
+
+
+async def fetch_metric(cluster, replica, name):
+    def read_text():
+        with urllib.request.urlopen(
+            f"{cluster.transport.endpoints.urls[replica.name]}/metrics"
+        ) as response:
+            return response.read().decode()
+
+    match = re.search(rf"^recallstore_{name}\S* (\S+)$", await asyncio.to_thread(read_text), re.M)
+    return match and float(match[1])
+
+
+async def delete_until_dropped(cluster):
+    await ApiClient(cluster).delete_memory(cluster.replicas[0], DELETED_ID)
+    await cluster.wait_until_replicated()
+    for replica in cluster.replicas:
+        await cluster.wait_until(
+            f"drop on {replica.name}", lambda each=replica: not each.find_files(DELETED_ID.encode())
+        )
+
+
+async def wait_until_obsolete(cluster, replica, expected_text="obsolete disk"):
+    await cluster.wait_for_status(
+        replica,
+        "obsolete disk",
+        lambda status: expected_text in (status.get("refusal_cause") or ""),
+    )
+
+
+async def test_a_delete_is_dropped_and_an_import_then_creates_its_id(tmp_path):
+    async with run_cluster(tmp_path, tuning=TUNING) as cluster:
+        client, (first, second, third) = ApiClient(cluster), cluster.replicas
+        await client.put_memory(first, DELETED_ID, "tea")
+        await client.put_memory(first, "kept", "coffee")
+        await delete_until_dropped(cluster)
+
+        async def has_no_tombstones():
+            return await fetch_metric(cluster, first, "tombstones") == 0
+
+        await cluster.wait_until("merge of the rows", has_no_tombstones)
+        assert await fetch_metric(cluster, first, "horizon_age_seconds") > 4
+        await cluster.restart_without_data(third)
+        assert await client.list_ids(third) == ["kept"]
+
+        body = {"memories": [{"id": DELETED_ID, "text": "water"}]}
+        assert (await client.send_until_ok(second, "POST", "import", body))["outcomes"] == [
+            "created"
+        ]
+        await cluster.wait_until_replicated()
+        for replica in cluster.replicas:
+            assert (await client.get_memory(replica, DELETED_ID))["text"] == "water"
+            assert (await cluster.post_until_accepted(replica, "/v1/audit"))["violations"] == []
+
+
+async def test_a_disk_from_before_the_horizon_is_refused(tmp_path):
+    async with run_cluster(tmp_path, tuning=TUNING) as cluster:
+        client, (first, second, old) = ApiClient(cluster), cluster.replicas
+        await client.put_memory(first, DELETED_ID, "tea")
+        await cluster.wait_until_replicated()
+        await old.kill()
+        await old.save_copy()
+        old.start()
+        await delete_until_dropped(cluster)
+
+        await old.kill()
+        await old.restore_copy()
+        old.start()
+        await wait_until_obsolete(cluster, old)
+        assert (await client.send_once(old, "GET", f"memories/{DELETED_ID}")).code == "catching_up"
+        await cluster.restart_without_data(second)
+        assert await client.list_ids(second) == []
+        await cluster.restart_without_data(old)
+        assert await client.list_ids(old) == []
+
+
+async def test_a_recent_backup_restores_and_an_old_one_needs_a_new_cluster(tmp_path):
+    old_backup, new_backup = tmp_path / "old.backup", tmp_path / "new.backup"
+    async with run_cluster(tmp_path, tuning=TUNING) as cluster:
+        client, (first, _, restored) = ApiClient(cluster), cluster.replicas
+
+        async def restore_replica(backup):
+            await restored.delete_data()
+            arguments = "restore", "replica", backup, "--config", restored.config_path
+            (await run_cli(cluster, None, *arguments)).check_returncode()
+            restored.start()
+
+        await client.put_memory(first, DELETED_ID, "tea")
+        await client.put_memory(first, "kept", "coffee")
+        await cluster.run_until_success(first, "backup", "create", old_backup)
+        await delete_until_dropped(cluster)
+        export = "backup", "export-deletions", tmp_path / "deletions", "--since"
+        result = await run_cli(cluster, first, *export, old_backup)
+        assert result.returncode != 0
+        assert "take a new backup" in result.stderr
+
+        # The horizon stays while a member is down.
+        await restored.kill()
+        await restore_replica(old_backup)
+        await wait_until_obsolete(cluster, restored)
+        await restored.kill()
+        await cluster.run_until_success(first, "backup", "create", new_backup)
+        await cluster.run_until_success(first, *export, new_backup)
+        await restore_replica(new_backup)
+        assert await client.list_ids(restored) == ["kept"]
+
+    for backup, expected_ids in (old_backup, [DELETED_ID, "kept"]), (new_backup, ["kept"]):
+        (directory := tmp_path / backup.stem).mkdir()
+        async with run_cluster(directory, replicas_per_region=2, backup=backup) as cluster:
+            assert sorted(await ApiClient(cluster).list_ids(cluster.replicas[1])) == expected_ids
