@@ -1,0 +1,91 @@
+//! Spaces the commits of concurrent writes, so that they share syncs (journal/commit-pacing.md).
+
+use std::time::Duration;
+
+/// The interval for each awaited write in a group beyond the first.
+const INTERVAL_PER_WRITE: Duration = Duration::from_millis(2);
+const MAX_INTERVAL: Duration = Duration::from_millis(8);
+/// Each commit shortens the interval by at most this fraction. Group sizes are random, and one
+/// small group would otherwise start a series of commits of single writes.
+const DECAY_DIVISOR: u32 = 16;
+/// After a group of this size, the next commit starts at once.
+const FULL_GROUP_BYTES: usize = 1 << 20;
+
+/// Invariant: the interval never exceeds what the largest recent group justifies. A sequential
+/// writer makes groups of one write, and so never waits.
+#[derive(Default)]
+pub(super) struct CommitPacer {
+    interval: Duration,
+    next_commit_at: Duration,
+}
+
+impl CommitPacer {
+    /// Records a commit of `byte_count` bytes that starts at `now`. Requests on this replica or on
+    /// its peers wait for `awaited_count` of its writes.
+    pub fn record_group(&mut self, awaited_count: usize, byte_count: usize, now: Duration) {
+        let justified = INTERVAL_PER_WRITE * awaited_count.saturating_sub(1) as u32;
+        let decayed = self.interval - self.interval / DECAY_DIVISOR;
+        self.interval = justified.max(decayed).min(MAX_INTERVAL);
+        let is_behind = byte_count >= FULL_GROUP_BYTES;
+        self.next_commit_at = if is_behind { now } else { now + self.interval };
+    }
+
+    /// Lets the next commit start at once.
+    pub fn skip_delay(&mut self) {
+        self.next_commit_at = Duration::ZERO;
+    }
+
+    pub fn compute_delay(&self, now: Duration) -> Duration {
+        self.next_commit_at.saturating_sub(now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const COMMIT_DURATION: Duration = Duration::from_millis(1);
+
+    /// Returns the commits per second and the mean wait, for Poisson arrivals at `rate` per second.
+    fn simulate_arrivals(rate: f64) -> (usize, Duration) {
+        const SECOND_COUNT: usize = 20;
+        let (mut rng, mut pacer) = (fastrand::Rng::with_seed(1), CommitPacer::default());
+        let mut draw_gap = || Duration::from_secs_f64(-(1.0 - rng.f64()).ln() / rate);
+        let (mut arrival, mut now) = (draw_gap(), Duration::ZERO);
+        let (mut commit_count, mut waits) = (0, Vec::new());
+        while now.as_secs() < SECOND_COUNT as u64 {
+            now = arrival.max(now + pacer.compute_delay(now));
+            let previous_count = waits.len();
+            while arrival <= now {
+                waits.push(now - arrival);
+                arrival += draw_gap();
+            }
+            pacer.record_group(waits.len() - previous_count, 0, now);
+            (commit_count, now) = (commit_count + 1, now + COMMIT_DURATION);
+        }
+        (commit_count / SECOND_COUNT, waits.iter().sum::<Duration>() / waits.len() as u32)
+    }
+
+    #[test]
+    fn no_arrival_rate_causes_more_than_300_commits_a_second() {
+        for rate in (100..=4000).step_by(100) {
+            let (commit_count, _) = simulate_arrivals(rate.into());
+            assert!(commit_count <= 300, "{commit_count} commits a second at the rate {rate}");
+        }
+    }
+
+    #[test]
+    fn writes_at_a_low_rate_hardly_wait() {
+        let (_, mean_wait) = simulate_arrivals(200.0);
+        assert!(mean_wait < COMMIT_DURATION / 2, "the mean wait is {mean_wait:?}");
+    }
+
+    #[test]
+    fn a_sequential_writer_stops_waiting_after_a_burst() {
+        let mut pacer = CommitPacer::default();
+        pacer.record_group(1000, 0, Duration::ZERO);
+        assert_eq!(pacer.compute_delay(Duration::ZERO), MAX_INTERVAL);
+        (0..33).for_each(|_| pacer.record_group(1, 0, Duration::ZERO));
+        assert!(pacer.compute_delay(Duration::ZERO) < COMMIT_DURATION);
+    }
+}
