@@ -7,6 +7,7 @@ With PROFILE=FILE it records a profile of the replicas there.
 """
 
 import collections
+import itertools
 import json
 import os
 import statistics
@@ -47,11 +48,11 @@ def read_machine() -> list[float]:
 
 
 def print_timeline(samples: list[list[float]]) -> None:
-    steps = [[b - a for a, b in zip(*pair)] for pair in zip(samples, samples[1:])]
+    steps = [[b - a for a, b in zip(*pair, strict=False)] for pair in itertools.pairwise(samples)]
     rates = [[value / step[0] for value in step[1:]] for step in steps]
-    medians = [statistics.median(column) for column in zip(*rates)]
+    medians = [statistics.median(column) for column in zip(*rates, strict=False)]
     print("median MB/s, requests/s, user, kernel:", *(f"{value:.0f}" for value in medians))
-    for sample, rate in zip(samples, rates):
+    for sample, rate in zip(samples, rates, strict=False):
         if rate[0] > 3 * medians[0] or sum(rate[2:]) > 1.8 * sum(medians[2:]):
             offset = sample[0] - samples[0][0]
             print(f"{offset:.2f}s:{rate[0]:.0f}/{rate[2]:.0f}/{rate[3]:.0f}", end=" ")
@@ -82,7 +83,7 @@ def main() -> None:
     totals: dict[str, list[float]] = collections.defaultdict(lambda: [0, 0, 0])
     for thread_id, (name, values) in after.items():
         initial = before.get(thread_id, (name, [0, 0, 0]))[1]
-        for index, (first, last) in enumerate(zip(initial, values)):
+        for index, (first, last) in enumerate(zip(initial, values, strict=False)):
             totals[name][index] += (last - first) / operation_count
     sync_count = counter.communicate()[1].split(",")[0]
     syncs = int(sync_count) / duration / int(rate) / WRITE_SHARE if sync_count.isdigit() else 0
