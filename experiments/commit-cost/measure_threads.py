@@ -42,8 +42,9 @@ def read_threads(replica_ids: list[str]) -> dict[str, tuple[str, list[float]]]:
 
 def read_machine() -> list[float]:
     """Returns the time, the MB and requests written to the disk, and user and kernel seconds."""
-    disk = next(line.split() for line in open("/proc/diskstats") if " vda " in line)
-    cpu = list(map(int, open("/proc/stat").readline().split()[1:]))
+    devices = Path("/proc/diskstats").read_text().splitlines()
+    disk = next(line.split() for line in devices if " vda " in line)
+    cpu = list(map(int, Path("/proc/stat").read_text().split()[1:4]))
     return [time.time(), int(disk[9]) * 512e-6, int(disk[7]), cpu[0] / 100, cpu[2] / 100]
 
 
