@@ -17,6 +17,7 @@ def test_release_archive_has_the_upgrade_steps(tmp_path):
     stubs = {
         "python3": "true",
         "pip": "true",
+        "npm": 'if [ "$1" = pack ]; then touch "$3/recallstore-0.tgz"; fi',
         "maturin": f'cp "{wheel_path}" "${{@: -1}}"',
         "python": f'"{sys.executable}" "$@"',
     }
@@ -30,3 +31,5 @@ def test_release_archive_has_the_upgrade_steps(tmp_path):
         file_names = {Path(name).name for name in archive.getnames()}
     assert "README.md" in file_names
     assert "CHANGELOG.md" in file_names
+    assert {"recallstore-0.tgz", "nginx.conf"} <= file_names
+    assert "recallstore-0.tgz" in (tmp_path / "output/SHA256SUMS").read_text()

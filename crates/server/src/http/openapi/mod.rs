@@ -27,6 +27,7 @@ fn build_document(dimension: usize) -> Value {
     operations::add_operations(&mut document);
     let Document { paths, mut schemas, responses } = document;
     constrain_schemas(&mut schemas, dimension);
+    move_defaults_to_descriptions(&mut schemas);
     json!({
         "openapi": "3.1.0",
         "info": {
@@ -41,6 +42,20 @@ fn build_document(dimension: usize) -> Value {
             "securitySchemes": {"api_key": {"type": "http", "scheme": "bearer"}},
         },
     })
+}
+
+/// Generators of TypeScript make a field with a `default` required, even in a request.
+fn move_defaults_to_descriptions(schemas: &mut Value) {
+    let schemas = schemas.as_object_mut().into_iter().flat_map(|schemas| schemas.values_mut());
+    let properties = schemas.filter_map(|schema| schema.get_mut("properties")?.as_object_mut());
+    for field in properties.flat_map(|fields| fields.values_mut()).filter_map(Value::as_object_mut)
+    {
+        if let Some(default) = field.remove("default").filter(|value| !value.is_null()) {
+            let text = field.get("description").and_then(Value::as_str).unwrap_or_default();
+            let description = format!("{text} The default is {default}.");
+            field.insert("description".to_owned(), description.trim_start().into());
+        }
+    }
 }
 
 #[derive(Default)]
