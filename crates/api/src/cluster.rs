@@ -1,11 +1,11 @@
 //! Bodies of the routes under `/v1/cluster`, for which one replica consults all members.
 
-use recallstore_model::{DateTime, Origin, ReplicaName};
+use recallstore_model::{DateTime, Origin, ReplicaName, ShardId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::serde_adapters::{deserialize_integer, text};
-use crate::{Counters, IndexStatus, PeerStatus, Progress, ReplicaState, Watermark};
+use crate::{Counters, IndexStatus, PeerStatus, Progress, ReplicaState, ShardPhase, Watermark};
 
 pub const DEFAULT_AUDIT_BYTES_PER_SECOND: u64 = 16 << 20;
 pub const DEFAULT_MEMBER_TIMEOUT_SECONDS: u64 = 60;
@@ -34,6 +34,8 @@ pub struct MemberReport {
     pub origin: Origin,
     /// The release that the replica runs.
     pub version: String,
+    pub shard_id: ShardId,
+    pub shard_phase: ShardPhase,
     pub state: ReplicaState,
     pub uptime_seconds: f64,
     #[serde(with = "text")]

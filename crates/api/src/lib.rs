@@ -4,6 +4,7 @@
 //! server. A response type with a lifetime borrows from log entries when it is serialized, and
 //! owns its data (`'static`) when it is deserialized.
 
+mod activity;
 mod backup;
 mod cluster;
 mod conflicts;
@@ -28,6 +29,7 @@ mod transfer;
 mod url;
 mod write;
 
+pub use activity::{ActivityResponse, AssistantActivity, SlowRequest, retain_busiest};
 pub use backup::{BackupSource, OpenBackupRequest, OpenBackupResponse};
 pub use cluster::{
     AuditFinding, AuditState, AuditSummary, ClusterAuditRequest, ClusterAuditResponse,

@@ -1,5 +1,6 @@
 #![doc = include_str!("../../../docs/rust-client.md")]
 
+mod activity;
 mod admin;
 mod attempt_counts;
 mod attempts;

@@ -7,6 +7,8 @@
 /**
  * @typedef {object} Report
  * @property {string} origin
+ * @property {string} shard_id
+ * @property {string} shard_phase
  * @property {State} state
  * @property {number} uptime_seconds
  * @property {number} entry_count
@@ -31,7 +33,12 @@
 /** @typedef {{text: EntryId, embedding: EntryId, metadata: EntryId, metadata_keys?: Record<string, EntryId>}} FieldSources */
 /** @typedef {{id: string, lost: Entry, winner: Entry, fields: string[], metadata_keys: (string | null)[]}} Conflict */
 /** @typedef {{current: Entry, stored?: Entry, history: Entry[], history_truncated?: boolean, held_by: string[], conflicts: Conflict[], fields?: FieldSources}} Trace */
+/** @typedef {{id: string, start: string, end: string | null}} Shard */
+/** @typedef {{request_id: string, replica: string, assistant: string, operation: string, outcome: string, finished_at: string, duration_seconds: number, phases: Record<string, number>}} SlowRequest */
+/** @typedef {{assistants: {assistant: string, request_count: number, cpu_seconds: number}[], slow_requests: SlowRequest[], unreached_replicas: string[]}} Activity */
 
+/** Behind a load balancer, the routes can have a path prefix. */
+const BASE_URL = new URL("..", import.meta.url).href.slice(0, -1);
 const KEY_ITEM = "recallstore-api-key";
 
 export class ApiError extends Error {
@@ -86,7 +93,7 @@ export function parseJson(text) {
  * @param {object} [body]
  */
 export async function sendRequest(path, signal, body) {
-  const response = await fetch(path, {
+  const response = await fetch(BASE_URL + path, {
     method: body ? "POST" : "GET",
     headers: { authorization: `Bearer ${sessionStorage.getItem(KEY_ITEM)}` },
     body: JSON.stringify(body),

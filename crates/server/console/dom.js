@@ -72,3 +72,16 @@ export function createField(name, ...value) {
 export function createPlaceholder(text) {
   return createHtml("p", { class: "placeholder" }, text);
 }
+
+/**
+ * @param {string[]} headings
+ * @param {Child[][]} rows
+ */
+export function createTable(headings, rows) {
+  const header = headings.map((text) => createHtml("th", { scope: "col" }, text));
+  /** @param {Child[]} cells */
+  const createRow = (cells) =>
+    createHtml("tr", {}, ...cells.map((cell) => createHtml("td", {}, cell)));
+  const head = createHtml("thead", {}, createHtml("tr", {}, ...header));
+  return createHtml("table", {}, head, createHtml("tbody", {}, ...rows.map(createRow)));
+}

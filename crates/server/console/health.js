@@ -39,6 +39,15 @@ export function listReports(cluster) {
   return cluster.members.flatMap((member) => member.report ?? []);
 }
 
+/**
+ * Returns the id of the shard that `cluster` describes, unless that is the only shard.
+ * @param {Cluster} cluster
+ */
+export function getShardId({ members, replica }) {
+  const id = members.find(({ name }) => name === replica)?.report?.shard_id;
+  return id === "s" ? undefined : id;
+}
+
 /** @param {Cluster} cluster */
 export function groupByRegion(cluster) {
   return [...Map.groupBy(cluster.members, (member) => member.region)];
@@ -180,7 +189,8 @@ export class HealthTracker {
    * @param {Cluster} cluster
    * @returns {Health}
    */
-  #assessReplicas({ members }) {
+  #assessReplicas(cluster) {
+    const { members } = cluster;
     for (const [severity, title, hasProblem] of PROBLEM_CHECKS) {
       const affected = members.filter(({ report }) => report && hasProblem(report));
       const detail = `Reported by ${formatList(affected.map((member) => member.name))}.`;
@@ -191,7 +201,9 @@ export class HealthTracker {
       const detail = `${formatSubject(silent)} connected, but did not report within a second.`;
       return { phase: "connected", severity: "warning", title: "A replica is slow", detail };
     }
-    const detail = `All ${members.length} replicas are ready and connected.${this.#lastHeal}`;
+    const shardId = getShardId(cluster);
+    const subject = shardId ? `replicas of shard ${shardId}` : "replicas";
+    const detail = `All ${members.length} ${subject} are ready and connected.${this.#lastHeal}`;
     return { phase: "connected", severity: "ok", title: "Healthy", detail };
   }
 }

@@ -1,11 +1,14 @@
 // Asks for the API key, switches between the views, and polls the cluster.
 
 /** @import { Cluster } from "./api.js" */
+import { createActivityPanel } from "./activity.js";
 import { ApiError, hasApiKey, removeApiKey, sendRequest, storeApiKey } from "./api.js";
 import { getElement, getInput } from "./dom.js";
 import { formatError } from "./format.js";
+import { getShardId } from "./health.js";
 import { MemoryBrowser } from "./memories.js";
 import { Overview } from "./overview.js";
+import { createShardPanel } from "./shards.js";
 
 const POLL_INTERVAL_MS = 1000;
 const POLL_TIMEOUT_MS = 10_000;
@@ -15,10 +18,25 @@ const SIGN_OUT_CAUSE_ITEM = "recallstore-sign-out-cause";
 
 const overview = new Overview();
 const memoryBrowser = new MemoryBrowser();
+/** These send requests only while they are visible. */
+const views = {
+  shards: createShardPanel(),
+  activity: createActivityPanel(),
+  memories: memoryBrowser,
+};
+/** Each poll names the first one's shard, since a load balancer spreads them over all shards. */
+let shardId = "";
 
-/** @returns {Promise<Cluster>} */
-function fetchCluster() {
-  return sendRequest("/v1/cluster", AbortSignal.timeout(POLL_TIMEOUT_MS));
+async function fetchCluster() {
+  const target = shardId ? `/v1/cluster?shard=${shardId}` : "/v1/cluster";
+  /** @type {Cluster} */
+  const cluster = await sendRequest(target, AbortSignal.timeout(POLL_TIMEOUT_MS)).catch((error) => {
+    // The shard may have been split.
+    if (error instanceof ApiError) shardId = "";
+    throw error;
+  });
+  shardId = getShardId(cluster) ?? "";
+  return cluster;
 }
 
 /** The reload removes the memories from the page. */
@@ -70,13 +88,14 @@ async function pollCluster() {
 }
 
 function showSelectedView() {
-  const selected = location.hash.startsWith("#memories") ? "#memories" : "#cluster";
-  for (const link of document.querySelectorAll("a")) {
+  const name = Object.keys(views).find((each) => location.hash.startsWith(`#${each}`));
+  const selected = `#${name ?? "cluster"}`;
+  for (const link of document.querySelector("nav")?.querySelectorAll("a") ?? []) {
     link.ariaCurrent = link.hash === selected ? "page" : null;
     getElement(`${link.hash.slice(1)}-view`).hidden = link.hash !== selected;
   }
   memoryBrowser.selectTarget(new URLSearchParams(location.hash.split("?")[1]));
-  memoryBrowser.setVisible(selected === "#memories");
+  for (const [each, view] of Object.entries(views)) view.setVisible(each === name);
 }
 
 getElement("sign-out").onclick = () => signOut();

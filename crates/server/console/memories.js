@@ -21,6 +21,16 @@ function parseFilter(text) {
   }
 }
 
+/**
+ * @param {number} count
+ * @param {boolean} isFiltered
+ */
+function createCount(count, isFiltered) {
+  const [noun, verb] = count === 1 ? ["memory", " matches"] : ["memories", " match"];
+  const text = `${formatCount(count)} ${noun}${isFiltered ? verb : ""}`;
+  return createHtml("p", { class: "count muted" }, text);
+}
+
 export class MemoryBrowser {
   #assistants = new Panel("assistants", "No assistant matches.");
   #results = new Panel("results", "No memory matches.");
@@ -112,10 +122,14 @@ export class MemoryBrowser {
       const request = { assistants, filter: combined, order: "newest", limit: PAGE_SIZE, cursor };
       /** @type {{memories: Memory[], next_cursor: string | null}} */
       const page = await sendRequest("/v1/list", signal, request);
-      return {
-        nodes: page.memories.map((memory) => this.#createMemory(memory)),
-        nextCursor: page.next_cursor,
-      };
+      const nodes = page.memories.map((memory) => this.#createMemory(memory));
+      if (!cursor && nodes.length > 0) {
+        const { count } = page.next_cursor
+          ? await sendRequest("/v1/count", signal, { assistants, filter: combined })
+          : { count: nodes.length };
+        nodes.unshift(createCount(count, combined !== undefined));
+      }
+      return { nodes, nextCursor: page.next_cursor };
     });
   }
 

@@ -1,6 +1,6 @@
 // Shows a memory's versions and the replicas that hold the current one.
 
-/** @import { Cluster, Conflict, Entry, EntryId, Trace } from "./api.js" */
+/** @import { Conflict, Entry, EntryId, Trace } from "./api.js" */
 import { buildTraceTarget, sendRequest } from "./api.js";
 import { createBadge, createField, createHtml, createPlaceholder } from "./dom.js";
 import { formatCount, formatDateTime, formatList } from "./format.js";
@@ -26,12 +26,16 @@ export function describeConflict({ winner, fields, metadata_keys }) {
  * @param {AbortSignal} signal
  */
 export async function loadTrace(assistant, id, signal) {
-  /** @type {[Trace, Cluster]} */
-  const [trace, cluster] = await Promise.all([
+  /** @type {[Trace, {shards: {members: {name: string}[]}[]}]} */
+  const [trace, { shards }] = await Promise.all([
     sendRequest(buildTraceTarget(assistant, id), signal),
-    sendRequest("/v1/cluster", signal),
+    sendRequest("/v1/shards", signal),
   ]);
-  const unconfirmed = cluster.members.filter(({ name }) => !trace.held_by.includes(name));
+  /** @param {{name: string}} member */
+  const isHolder = ({ name }) => trace.held_by.includes(name);
+  // Only the members of the memory's own shard are to hold it.
+  const members = shards.find((shard) => shard.members.some(isHolder))?.members ?? [];
+  const unconfirmed = members.filter((member) => !isHolder(member));
   const summary = createHtml(
     "dl",
     {},

@@ -1,6 +1,7 @@
 //! Scenarios on clusters of real `recallstore serve` processes, through plain HTTP or raw frames.
 
 mod access;
+mod activity;
 mod certificates;
 mod cluster_audit;
 mod conditional_writes;

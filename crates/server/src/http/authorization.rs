@@ -47,6 +47,8 @@ impl Route {
             Self::Write { assistant, .. } => Access::Assistant(Role::Write, assistant),
             Self::Keys(_) => Access::Role(Role::Admin),
             Self::Log(_)
+            | Self::Activity
+            | Self::ClusterActivity
             | Self::Backup(_)
             | Self::Audit
             | Self::Rebuild

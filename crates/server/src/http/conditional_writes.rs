@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::execution::{RequestExecutor, Workload};
 use super::memory_locks::{LockRequest, Ticket};
 use super::{Api, ApiResult};
+use crate::activity::Phase;
 use crate::peer::rpc::{CallResult, PeerRequest};
 
 /// It exceeds the 2 s after which the link to a silent member is closed.
@@ -66,6 +67,7 @@ impl Api {
             let bounds = write.get_version_bounds().to_vec();
             let lock = self.memory_locks.request_lock(bounds.iter().map(|bound| bound.key));
             let query = LockQuery { ticket_number: lock.ticket_number(), bounds };
+            executor.profile.enter_phase(Phase::LockWait);
             let Some(version) = self.wait_for_lock(&lock, query, deadline).await? else {
                 return Ok((write, Some(lock.into())));
             };

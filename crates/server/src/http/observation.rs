@@ -14,6 +14,7 @@ use tracing::Level;
 use super::Response;
 use super::request_id::{RequestId, select_request_id};
 use super::route::{ReadRoute, Route, WriteRoute};
+use crate::activity::{CpuMeter, RequestProfile};
 use crate::metrics::{ERROR_CODES, Operation, Outcome, RequestMetrics};
 
 const SLOW_REQUEST_LATENCY: Duration = Duration::from_secs(1);
@@ -81,6 +82,20 @@ impl<'a> Observation<'a> {
 
     pub fn request_id(&self) -> Option<&RequestId> {
         self.request_id.as_ref()
+    }
+
+    /// Gives `profile` what it needs if the request is cancelled.
+    pub fn label_profile(&self, profile: &mut RequestProfile) {
+        profile.set_request(self.request_id.as_deref().unwrap_or_default(), self.operation);
+    }
+
+    pub fn finish_profile(
+        &self,
+        profile: &mut RequestProfile,
+        code: Option<ErrorCode>,
+        meter: CpuMeter,
+    ) {
+        profile.finish(self.operation, code.map_or(Outcome::Ok, Outcome::from_code), meter);
     }
 
     /// Records the request, and adds its id to `response`.

@@ -8,7 +8,8 @@ use tokio::time::timeout;
 
 use super::body::RequestBody;
 use super::framed::serve_frames;
-use super::response::build_response;
+use super::handlers::activity;
+use super::response::{build_response, render_small_json};
 use super::{Api, ApiResult};
 use crate::peer::PeerStream;
 use crate::runtime::connection_table::ConnectionTable;
@@ -49,6 +50,9 @@ impl Api {
         peer: ShardPeer,
         body: &mut RequestBody,
     ) -> ApiResult {
+        if name == activity::CALL_NAME {
+            return Ok(render_small_json(&self.get_activity()));
+        }
         if name == gossip::CALL_NAME {
             let response = self.gossip.handle_call(peer, &body.receive_bytes().await?).await?;
             return Ok(build_response(response));

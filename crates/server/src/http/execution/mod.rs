@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 use self::replica_call::ReplicaCall;
 use super::session_token::RequestToken;
 use super::{Api, ApiResult};
+use crate::activity::{Phase, RequestProfile};
 use crate::admission::fair_semaphore::FairPermit;
 use crate::admission::request_memory::Reservation;
 use crate::admission::tenant::Tenant;
@@ -73,6 +74,7 @@ pub(super) struct RequestExecutor {
     /// A call that needs more memory is refused. Only a search has no other bound.
     pub max_call_bytes: usize,
     pub token: RequestToken,
+    pub profile: RequestProfile,
     api: &'static Api,
     tenant: Tenant,
     /// Covers all that the request has received, decoded and read so far.
@@ -90,6 +92,7 @@ impl RequestExecutor {
             key: None,
             max_call_bytes: usize::MAX,
             token: RequestToken::new(api, headers),
+            profile: RequestProfile::start(&api.activity),
             api,
             tenant,
             memory,
@@ -111,11 +114,13 @@ impl RequestExecutor {
     /// Charges the rest of the request to the assistant or prefix `name`.
     pub fn set_assistant(&mut self, name: &str) {
         self.tenant = self.tenant.with_assistant(name);
+        self.profile.set_assistant(name);
     }
 
     /// Records that the answer comes from other replicas, which may commit the request if `is_write`.
     pub fn mark_forwarded(&mut self, is_write: bool) {
         self.is_forwarded = true;
+        self.profile.enter_phase(Phase::Forwarding);
         self.has_submitted_write |= is_write;
     }
 
@@ -129,7 +134,13 @@ impl RequestExecutor {
 
     /// Reserves `byte_count` more bytes until the response is built.
     pub async fn reserve_memory(&mut self, byte_count: usize) -> ApiResult<()> {
-        self.memory.resize(self.tenant, self.memory.byte_count() + byte_count).await
+        let total_bytes = self.memory.byte_count() + byte_count;
+        if !self.memory.try_resize(self.tenant, total_bytes) {
+            let previous_phase = self.profile.enter_phase(Phase::MemoryWait);
+            self.memory.resize(self.tenant, total_bytes).await?;
+            self.profile.enter_phase(previous_phase);
+        }
+        Ok(())
     }
 
     /// Like `reserve_memory`, but fails instead of waiting.
@@ -207,6 +218,7 @@ impl RequestExecutor {
         mut write: PreparedWrite,
         guard: impl Send + 'static,
     ) -> ApiResult<WriteResponse> {
+        self.profile.enter_phase(Phase::Commit);
         write.api_key = self.key.clone();
         let queue_permit = match write.byte_count() {
             ..=MAX_UNCOUNTED_WRITE_BYTES => None,
@@ -272,15 +284,18 @@ impl RequestExecutor {
             Workload::Audit => &pools.audit_thread,
             _ => &pools.request_threads,
         };
+        let previous_phase = self.profile.enter_phase(Phase::ThreadWait);
         let thread_permit = match workload {
             Workload::KeyedWrite => {
                 pool.threads().acquire_without_queue_limit(self.tenant, 1).await?
             }
             _ => pool.threads().acquire(self.tenant, 1).await?,
         };
+        self.profile.enter_phase(previous_phase);
         let memory = Arc::new(Mutex::new(self.memory.take()));
         let job_memory = memory.clone();
-        let result = pool.run_job(thread_permit, move || job(&job_memory)).await;
+        let result =
+            pool.run_job(thread_permit, self.profile.meter_job(move || job(&job_memory))).await;
         self.memory = memory.lock().take();
         self.check_key().and(result)
     }

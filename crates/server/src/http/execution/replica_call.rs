@@ -8,6 +8,7 @@ use recallstore_storage::{DeferredRead, MemoryUsage, RetryCause, meter_memory};
 use tokio::time::Instant;
 
 use super::{RequestExecutor, Workload, build_search_size_error};
+use crate::activity::Phase;
 use crate::admission::disk_admission::DiskPermit;
 use crate::http::ApiResult;
 use crate::metrics::record_retry;
@@ -60,6 +61,7 @@ impl<'a> ReplicaCall<'a> {
         mut call: impl Fn(ExecutionMode) -> RequestResult<T> + Send + 'static,
     ) -> ApiResult<T> {
         loop {
+            self.executor.profile.enter_phase(Phase::Processing);
             let (result, usage);
             if self.is_inline {
                 (result, usage) = self.run_inline(&call);
@@ -130,6 +132,7 @@ impl<'a> ReplicaCall<'a> {
     /// Returns false if a thread must read instead.
     #[cfg(target_os = "linux")]
     async fn perform_deferred_reads(&mut self) -> ApiResult<bool> {
+        self.executor.profile.enter_phase(Phase::DiskRead);
         let (disk, RequestExecutor { api, memory, tenant, is_displaced, .. }) =
             (&mut self.disk, &mut *self.executor);
         // The cache keeps all index blocks, but only the entries that are worth their memory.
@@ -157,6 +160,7 @@ impl<'a> ReplicaCall<'a> {
     }
 
     async fn wait_for_memory(&mut self, usage: MemoryUsage) -> ApiResult<()> {
+        self.executor.profile.enter_phase(Phase::MemoryWait);
         let RequestExecutor { memory, tenant, .. } = self.executor;
         // A call that was stopped needs more than it has asked for so far, and doubling bounds the
         // repetitions.
@@ -168,6 +172,7 @@ impl<'a> ReplicaCall<'a> {
 
     /// Returns whether the watermark has reached `entry` before the call's deadline.
     async fn wait_for_entry(&mut self, entry: (Incarnation, Sequence)) -> bool {
+        self.executor.profile.enter_phase(Phase::TokenWait);
         (self.disk.completed, self.disk.permit) = (Vec::new(), None);
         let (api, now) = (self.executor.api, Instant::now());
         let deadline = *self.token_deadline.get_or_insert(now + TOKEN_TIMEOUT);

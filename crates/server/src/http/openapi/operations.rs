@@ -188,6 +188,14 @@ fn add_administration(document: &mut Document) {
         .with_summary("Get the state of the replica and of its peers")
         .with_response::<StatusResponse>();
     document
+        .add_operation("GET", "/v1/activity", "get_activity")
+        .with_summary("Get the replica's busiest assistants and slowest requests")
+        .with_response::<ActivityResponse>();
+    document
+        .add_operation("GET", "/v1/cluster/activity", "get_cluster_activity")
+        .with_summary("Get the merged activity of all members of all shards")
+        .with_response::<ActivityResponse>();
+    document
         .add_operation("GET", "/v1/shards", "list_shards")
         .with_summary("List the shards that overlap the key's scope, with their members")
         .with_response::<ShardsResponse>();
