@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use parking_lot::Mutex;
-use recallstore_model::{Incarnation, Origin, ReplicaName, VersionVector};
+use recallstore_model::{
+    Incarnation, Origin, ReplicaName, Shard, ShardId, SplitPhase, VersionVector,
+};
 use recallstore_replica::{Link, Member, Replica, ReplicaConfig, StorageError};
 
 use crate::checkers::{ApplyDelays, Arrivals, ClockHistory, PeerTarget};
@@ -30,6 +32,9 @@ pub enum Crash {
 pub struct Node {
     pub member: Member,
     pub configured_members: Vec<Member>,
+    pub configured_shard: Shard,
+    /// Its shard after all activations that any disk was given.
+    pub shard: Shard,
     pub was_added: bool,
     /// Whether its removal was requested, after which its disk counts as lost.
     pub is_departing: bool,
@@ -66,6 +71,8 @@ impl Node {
         Self {
             member,
             configured_members: Vec::new(),
+            configured_shard: Shard::default(),
+            shard: Shard::default(),
             was_added: false,
             is_departing: false,
             is_retired: false,
@@ -124,6 +131,8 @@ pub struct Process {
     pub entry_to_probe: Option<EntryId>,
     /// The entries that arrived as skips, until a greater version has arrived too.
     pub skipped_winners: Vec<EntryId>,
+    /// The parent and the phase of the latest split, as last observed.
+    pub split_phase: Option<(ShardId, SplitPhase)>,
 }
 
 /// The events that fell due during a pause.
@@ -143,7 +152,7 @@ impl Simulation {
         };
         let incarnation = Incarnation::for_replica(member.name, self.rng.u64(..));
         let config = ReplicaConfig {
-            shard: Default::default(),
+            shard: self.nodes[node].configured_shard.clone(),
             cluster_id: CLUSTER_ID,
             origin: Origin { incarnation, replica: member.name },
             members: self.nodes[node].configured_members.clone(),
@@ -198,6 +207,7 @@ impl Simulation {
                     compaction_request: None,
                     entry_to_probe: None,
                     skipped_winners: Vec::new(),
+                    split_phase: None,
                 });
                 checkers::observe_start(self, node);
                 self.schedule_on_process(node, Duration::ZERO, move |this| this.run_tick(node));
@@ -364,5 +374,9 @@ impl Simulation {
         self.get_process_mut(node).tick_count += 1;
         self.call_replica(node, Replica::handle_tick);
         checkers::observe_tick(self, node);
+        // The server's gossip is not simulated.
+        if self.parameters.has_splits {
+            self.call_replica(node, Replica::finish_shard_exchange);
+        }
     }
 }

@@ -44,11 +44,19 @@ fn simulate_seed(seed: u64) -> Report {
         simulation.run_session(session);
     }
     let fault_free_duration = simulation.rng.draw_millis(100, 2000);
+    if simulation.parameters.has_splits {
+        simulation.schedule_next_split();
+        simulation.supervise_splits();
+    }
     simulation.run_for(fault_free_duration);
     simulation.schedule_next_fault();
     simulation.schedule_next_compaction();
     simulation.run_for(simulation.parameters.fault_phase_duration);
     simulation.check_recovery();
+    if simulation.parameters.has_splits {
+        let node = simulation.draw_node();
+        simulation.focus_on_shard(node);
+    }
     if simulation.rng.draw_percent(20) {
         simulation.destroy_random_entry();
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
-use recallstore_model::ClusterId;
+use recallstore_model::{ClusterId, Shard};
 use recallstore_replica::Member;
 
 use crate::checkers::Observations;
@@ -39,6 +39,8 @@ pub struct Simulation {
     pub(crate) observations: Observations,
     /// Random faults and requests start only while this is set.
     pub(crate) is_fault_phase: bool,
+    /// `list_nodes`, the workload and the scripts cover only this shard and its descendants.
+    pub(crate) focused_shard: Shard,
     pub(crate) event_count: u64,
     /// The least and the greatest offset that any clock has had.
     pub(crate) min_clock_offset_nanoseconds: i64,
@@ -72,11 +74,13 @@ impl Simulation {
             model: Model::default(),
             observations: Observations::default(),
             is_fault_phase: false,
+            focused_shard: Shard::default(),
             event_count: 0,
             min_clock_offset_nanoseconds: 0,
             max_clock_offset_nanoseconds: 0,
             events: BTreeMap::new(),
         };
+        simulation.operator.has_sent_request = simulation.parameters.has_splits;
         simulation.list_nodes().for_each(|node| simulation.start_process(node));
         simulation
     }
@@ -85,10 +89,13 @@ impl Simulation {
         self.now
     }
 
-    /// Omits the retired nodes.
+    /// Omits the retired nodes, and those outside the focused shard.
     pub fn list_nodes(&self) -> std::vec::IntoIter<usize> {
-        Vec::from_iter((0..self.nodes.len()).filter(|node| !self.nodes[*node].is_retired))
-            .into_iter()
+        let is_listed = |node: &usize| {
+            let Node { is_retired, shard, .. } = &self.nodes[*node];
+            !is_retired && shard.id.is_related_to(self.focused_shard.id)
+        };
+        Vec::from_iter((0..self.nodes.len()).filter(is_listed)).into_iter()
     }
 
     pub fn run_for(&mut self, duration: Duration) {
@@ -127,6 +134,17 @@ impl Simulation {
     pub(crate) fn draw_node(&mut self) -> usize {
         let nodes = self.list_nodes();
         nodes.as_slice()[self.rng.usize(..nodes.len())]
+    }
+
+    /// Usually draws a node that has or will have `assistant`, as a client with a recent map does.
+    pub(crate) fn draw_owner(&mut self, assistant: &str) -> usize {
+        let node = self.draw_node();
+        if self.nodes[node].shard.range.contains(assistant) || self.rng.u32(..4) == 0 {
+            return node;
+        }
+        let owners =
+            self.list_nodes().filter(|node| self.nodes[*node].shard.range.contains(assistant));
+        self.rng.choice(Vec::from_iter(owners)).unwrap_or(node)
     }
 
     pub(crate) fn is_same_region(&self, left: usize, right: usize) -> bool {

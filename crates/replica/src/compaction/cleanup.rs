@@ -8,7 +8,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use recallstore_model::{Dependencies, LogPosition, Shard};
-use recallstore_storage::{LogRange, Marker, Run, SegmentRewriter, StorageResult, Volume};
+use recallstore_storage::{
+    Directory, LogRange, Marker, Run, SegmentRewriter, StorageResult, Volume,
+};
 
 use super::Compactor;
 use super::context::CompactionContext;
@@ -242,6 +244,10 @@ impl Compactor {
     }
 
     fn finish_cleanup(&self, shard: &Shard) -> StorageResult<bool> {
+        // Otherwise a power loss could bring a replaced file back after the phase `complete`.
+        for directory in Directory::ALL {
+            self.volume.disk.sync_directory(directory)?;
+        }
         CLEANUP_MARKER.write_values(&self.volume, [shard.id.depth() as u64, FINISHED, FINISHED])?;
         self.cleaned_depth.store(shard.id.depth(), Ordering::SeqCst);
         self.report.lock().cleanup_progress = None;

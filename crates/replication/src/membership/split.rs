@@ -221,12 +221,11 @@ impl Replicator {
         Err(AdmissionError::WrongShard { name, found, expected })
     }
 
-    /// All members held the activation before the first one detached. So a replica that has served
+    /// All members held the activation before the first one detached. So a replica that has taken writes
     /// without it has an old disk, and a cleanup could remove the last copies of its writes.
     fn follow_assignment(&mut self, assigned: Shard) -> SplitStep {
         // A corrupt membership hides the activation, but then the replica takes no writes.
-        let may_have_writes = self.has_caught_up() && !self.is_membership_corrupt()
-            || self.durable.find_origin(self.origin.incarnation).is_some();
+        let may_have_writes = self.has_committed_since_ready() && !self.is_membership_corrupt();
         let split = &self.membership.split;
         if split.has_missed_split || may_have_writes && split.served_id != assigned.id {
             self.record_missed_split();

@@ -60,6 +60,7 @@ pub fn record_held_timestamps(
     });
     let latest = (ids.filter_map(|id| simulation.model.find_entry(id)))
         .filter(|entry| !simulation.observations.compacted.is_removed(*entry))
+        .filter(|entry| !simulation.observations.splits.is_cleaned(*entry))
         .map(|entry| entry.timestamp())
         .fold(simulation.get_process(node).clocks.max_held_timestamp, Ord::max);
     simulation.get_process_mut(node).clocks.max_held_timestamp = latest;

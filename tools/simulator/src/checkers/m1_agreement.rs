@@ -18,6 +18,8 @@ pub enum ExpectedMembership {
 pub fn derive_membership(simulation: &Simulation, node: usize, other: usize) -> ExpectedMembership {
     let (machine, member) = (&simulation.nodes[node], &simulation.nodes[other].member);
     let process = simulation.get_process(node);
+    // It stays listed until the log has the activation. `check_final_members` requires its absence.
+    let is_detached = super::is_detached_node(simulation, node, other);
     let (mut is_added, mut may_be_removed) = (machine.configured_members.contains(member), false);
     for (change, entry) in &simulation.observations.member_changes {
         let entry = entry.as_entry();
@@ -36,7 +38,7 @@ pub fn derive_membership(simulation: &Simulation, node: usize, other: usize) -> 
             _ => may_be_removed = true,
         }
     }
-    if is_added && !may_be_removed {
+    if is_added && !may_be_removed && !is_detached {
         ExpectedMembership::Member
     } else {
         ExpectedMembership::Undetermined

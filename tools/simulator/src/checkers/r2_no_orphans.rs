@@ -37,7 +37,9 @@ pub fn check_recovered_entries(simulation: &Simulation, node: usize) {
 }
 
 pub fn check_audit(simulation: &Simulation, node: usize, report: &AuditReport) {
-    let expected_count = simulation.model.list_live(|_| true, &report.watermark).len() as u64;
+    let range = simulation.get_stored_shard(node).range;
+    let expected_count =
+        simulation.model.list_live(|name| range.contains(name), &report.watermark).len() as u64;
     // S7 checks the reported losses.
     let is_clean = report.violations.iter().all(|violation| is_loss_violation(violation))
         && report.row_count == expected_count;

@@ -1,17 +1,35 @@
 //! S3: a read with a token reflects every acknowledged write of its session.
 
-use recallstore_model::{ErrorCode, MemberChange, VersionVector};
-use recallstore_replica::{Replica, SessionLoss};
+use recallstore_model::{ErrorCode, MemberChange};
+use recallstore_replica::{ReadContext, Replica, SessionLoss};
 
 use crate::Simulation;
 use crate::clients::Session;
-use crate::model::holds_all;
 
-pub fn check_session_writes(node: usize, session: &Session, watermark: &VersionVector) {
+/// The watermark of `context` must have the session's writes within the answering shard.
+pub fn check_session_writes(
+    simulation: &Simulation,
+    node: usize,
+    session: &Session,
+    ReadContext { token, watermark, .. }: &ReadContext,
+) {
     let acknowledged = &session.acknowledged;
+    let range = simulation.observations.splits.get_range(token.shard_id);
+    let holds_writes = acknowledged.iter().all(|(origin, last)| {
+        let (origin, held) = (origin.incarnation, watermark.get(origin.incarnation));
+        let is_foreign = |id: &_| {
+            simulation.model.find_entry(*id).is_some_and(|entry| !range.contains(entry.assistant()))
+        };
+        held >= last
+            || !range.is_unbounded()
+                && session
+                    .acknowledged_entries
+                    .range((origin, held.next())..=(origin, last))
+                    .all(is_foreign)
+    });
     require!(
         "S3",
-        holds_all(watermark, acknowledged),
+        holds_writes,
         "node {node} answered at {watermark:?}, but the session wrote {acknowledged:?}"
     );
 }
@@ -25,6 +43,7 @@ pub fn check_session_loss(
     loss: &SessionLoss,
 ) {
     let known = simulation.get_replica(node).list_members();
+    let stored_id = simulation.get_stored_shard(node).id;
     let session = &mut simulation.clients.sessions[session];
     for write in &loss.lost_writes {
         let origin = simulation.observations.written.find_origin(write.incarnation);
@@ -32,7 +51,9 @@ pub fn check_session_loss(
         let is_loss_accepted = (simulation.observations.member_changes.iter())
             .any(|(change, _)| Some(change) == removal.as_ref());
         let members = simulation.nodes.iter().filter(|other| {
-            known.contains(&other.member) || !(other.is_retired || is_loss_accepted)
+            known.contains(&other.member)
+                || !(other.is_retired || is_loss_accepted)
+                    && other.shard.id.is_related_to(stored_id)
         });
         // S7 checks the loss of a corrupt entry, whose sequence the members hold as a skip.
         let is_corrupt =
@@ -53,7 +74,6 @@ pub fn check_session_loss(
             (origin, if is_affected { sequence.min(write.surviving_sequence) } else { sequence })
         }));
     }
-    session.token = loss.context.token.clone();
 }
 
 /// A converged replica must serve every session, after telling it of its lost writes.
@@ -64,7 +84,10 @@ pub fn check_tokens_are_served(simulation: &mut Simulation, node: usize) {
         let mut result = simulation.get_text_in_session(session, node, "absent");
         let entries = &mut simulation.clients.sessions[session].acknowledged_entries;
         for id in entries.clone() {
-            if reports.iter().any(|report| report.loss.id.contains(id)) {
+            let assistant = simulation.model.find_entry(id).map(|entry| entry.assistant());
+            let is_own =
+                assistant.is_some_and(|name| simulation.focused_shard.owns_assistant(name));
+            if is_own && reports.iter().any(|report| report.loss.id.contains(id)) {
                 let is_reported = result == Err(ErrorCode::SessionWriteLost);
                 require!("S3", is_reported, "session {session} lost {id:?}, but got {result:?}");
                 entries.remove(&id);

@@ -8,7 +8,7 @@ use super::ages::is_aged;
 use super::c6_time::get_key_lifetime;
 use super::commit::Commit;
 use crate::Simulation;
-use crate::clients::{Attempt, Write};
+use crate::clients::{Attempt, CHILD_PART_REFUSAL, Write};
 use crate::host::compute_wall_time;
 use crate::model::{get_entry_id, get_last_entry, holds_entry};
 
@@ -80,7 +80,11 @@ pub fn check_failure(
     if let Some(stored) =
         find_unexpired_attempt(simulation, node, write, &attempt.watermark_at_arrival)
     {
-        let is_allowed = !error.code.is_refusal() || error.code == ErrorCode::CatchingUp;
+        // P1 checks that the replica no longer serves the assistant, and a token's parts are
+        // decoded before the key is looked up.
+        let is_allowed = !error.code.is_refusal()
+            || error.message == CHILD_PART_REFUSAL
+            || matches!(error.code, ErrorCode::CatchingUp | ErrorCode::WrongShard);
         require!("T1", is_allowed, "a replica that held {stored:?} refused its repeat: {error}");
     }
 }

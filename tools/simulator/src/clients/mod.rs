@@ -3,16 +3,18 @@
 mod keys;
 mod query;
 mod read;
+mod tokens;
 mod workload;
 mod write;
 
 use std::collections::BTreeMap;
 
-use recallstore_model::{EntityTag, Entry, Token, Version, VersionVector};
+use recallstore_model::{EntityTag, Entry, Token, TokenSet, Version, VersionVector};
 
 pub use keys::RetryStyle;
 use keys::TimeSample;
 pub use query::{Answer, Condition, Query};
+pub use tokens::{CHILD_PART_REFUSAL, RequestToken};
 pub use workload::parse_write_index;
 pub use write::{Attempt, AttemptIndex, Write, WriteIndex, WriteInput};
 
@@ -25,6 +27,7 @@ pub struct Clients {
     pub sessions: Vec<Session>,
     /// Reads what compacted or merged entries may have changed. It writes nothing, so it never has to wait.
     pub probe_session: Option<usize>,
+    pub script_assistant: Option<&'static str>,
     pub writes: Vec<Write>,
     pub writes_by_key: BTreeMap<[u8; 16], WriteIndex>,
     /// The ETag that any read last returned, for each assistant and id.
@@ -33,7 +36,9 @@ pub struct Clients {
 
 #[derive(Clone, Default)]
 pub struct Session {
+    /// If the session has `parts`, only the timestamp is set.
     pub token: Token,
+    parts: Option<TokenSet>,
     /// The session's acknowledged writes, recorded apart from the token.
     pub acknowledged: VersionVector,
     /// Each entry of those writes, until the session is told of its loss.
@@ -47,7 +52,7 @@ pub struct Session {
 impl Session {
     pub(crate) fn record_answer<'a>(
         &mut self,
-        sent: &Token,
+        sent: &RequestToken,
         returned: &Token,
         entries: impl IntoIterator<Item = Entry<'a>>,
     ) {
@@ -62,20 +67,12 @@ impl Session {
             *version = entry.version().max(*version);
         }
     }
-
-    /// Takes the returned token as it is, pruning included, unless another reply came first.
-    fn update_token(&mut self, sent: &Token, returned: &Token) {
-        if self.token == *sent {
-            self.token = returned.clone();
-        } else {
-            self.token.merge_token(returned);
-        }
-    }
 }
 
 impl Simulation {
     pub fn create_session(&mut self) -> usize {
-        self.clients.sessions.push(Session::default());
+        let parts = self.parameters.has_splits.then(TokenSet::default);
+        self.clients.sessions.push(Session { parts, ..Session::default() });
         self.clients.sessions.len() - 1
     }
 
@@ -94,7 +91,13 @@ impl Simulation {
                 self.send_next_attempt(write);
             }
             _ => {
-                let query = self.draw_query();
+                let mut query = self.draw_query();
+                let shard = &self.nodes[node].shard;
+                if !shard.id.is_root() && self.rng.draw_percent(75) {
+                    let original = std::mem::replace(&mut self.focused_shard, shard.clone());
+                    query = self.draw_query();
+                    self.focused_shard = original;
+                }
                 self.send_query(session, node, query);
             }
         }

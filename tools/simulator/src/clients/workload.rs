@@ -95,11 +95,14 @@ impl Simulation {
     pub(crate) fn draw_query(&mut self) -> Query {
         let (assistant, limit) = (self.draw_assistant(), self.rng.draw_item(&[1, 3, 10, 1000]));
         let id = self.draw_id(&assistant);
-        let prefix = self.rng.draw_item(&PREFIXES).to_owned();
+        let mut prefix_scope = Scope::Prefix(self.rng.draw_item(&PREFIXES).to_owned());
+        if !self.focused_shard.id.is_root() {
+            prefix_scope = Scope::Clipped(prefix_scope.into(), self.focused_shard.range.clone());
+        }
         let condition = self.rng.bool().then(|| self.draw_condition());
         let filter = condition.map(Condition::to_filter);
         let scope = match self.rng.u32(..5) {
-            0 => Scope::Prefix(prefix.clone()),
+            0 => prefix_scope.clone(),
             1 => Scope::Named(vec![assistant.clone(), self.draw_assistant()]),
             _ => Scope::Named(vec![assistant.clone()]),
         };
@@ -110,7 +113,11 @@ impl Simulation {
                 assistant: self.rng.bool().then_some(assistant),
                 page_size: 1000,
             },
-            3 => Query::Assistants { prefix, after: self.rng.bool().then_some(assistant), limit },
+            3 => Query::Assistants {
+                scope: prefix_scope,
+                after: self.rng.bool().then_some(assistant),
+                limit,
+            },
             4..6 => {
                 let order = self.rng.draw_item(&[ListOrder::Id, ListOrder::Newest]);
                 let watermark = self.draw_watermark();
@@ -232,7 +239,15 @@ impl Simulation {
     }
 
     fn draw_assistant(&mut self) -> String {
-        ASSISTANTS[self.draw_skewed_index(self.parameters.workload.assistant_count)].to_owned()
+        let drawn = ASSISTANTS[self.draw_skewed_index(self.parameters.workload.assistant_count)];
+        self.select_focused_assistant(drawn)
+    }
+
+    /// Returns `preferred` if the focused shard has it, and otherwise an assistant of that shard.
+    pub(crate) fn select_focused_assistant(&self, preferred: &str) -> String {
+        let range = &self.focused_shard.range;
+        let mut names = [preferred].into_iter().chain(ASSISTANTS);
+        names.find(|name| range.contains(name)).unwrap_or(&range.start).to_owned()
     }
 
     /// Sometimes takes the id of a recent entry, so that the ids of adds get updates and deletes.

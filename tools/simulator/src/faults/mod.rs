@@ -130,7 +130,8 @@ impl Simulation {
         let delay = self.rng.draw_millis(10, self.parameters.max_fault_gap_millis);
         let Some(&fault) = self.rng.choice(&self.parameters.faults) else { return };
         self.schedule_fault_step(delay, move |this| {
-            this.inject_fault(fault);
+            let node = this.draw_node();
+            this.inject_fault(fault, node);
             this.schedule_next_fault();
         });
     }
@@ -148,8 +149,8 @@ impl Simulation {
         });
     }
 
-    fn inject_fault(&mut self, fault: Fault) {
-        let (node, duration) = (self.draw_node(), self.rng.draw_millis(300, 6000));
+    pub(crate) fn inject_fault(&mut self, fault: Fault, node: usize) {
+        let duration = self.rng.draw_millis(300, 6000);
         tracing::debug!(node, ?duration, "fault: {fault:?}");
         let disk = self.nodes[node].disk.clone();
         match fault {
@@ -268,8 +269,14 @@ impl Simulation {
                 })
             }
             Fault::OldDisk => {
-                let backup = self.copy_disk(node);
+                let (mut backup, held) =
+                    (self.copy_disk(node), self.nodes[node].held_since_wipe.clone());
                 self.schedule_fault_step(duration, move |this| {
+                    // The manual forbids a snapshot from before a split. A copy of the files is
+                    // allowed, because the replica recognizes it.
+                    if this.observations.splits.has_record_after(&held) {
+                        backup.mark_log_copied();
+                    }
                     // A restore of one directory leaves runs that belong to another log.
                     let single = [this.rng.draw_item(&Directory::ALL)];
                     let directories = this.rng.draw_item(&[&single[..], &Directory::ALL]);
