@@ -246,7 +246,7 @@ impl Simulation {
     /// Returns `preferred` if the focused shard has it, and otherwise an assistant of that shard.
     pub(crate) fn select_focused_assistant(&self, preferred: &str) -> String {
         let range = &self.focused_shard.range;
-        let mut names = [preferred].into_iter().chain(ASSISTANTS);
+        let mut names = [preferred].into_iter().chain(ASSISTANTS).chain(["a"]);
         names.find(|name| range.contains(name)).unwrap_or(&range.start).to_owned()
     }
 
