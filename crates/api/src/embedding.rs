@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use base64_simd::STANDARD;
+use base64_simd::{Out, STANDARD};
 use recallstore_model::limits::MAX_DIMENSION;
 use serde::de::{Error, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -39,9 +39,14 @@ impl<'de> Visitor<'de> for EmbeddingVisitor {
     }
 
     fn visit_str<E: Error>(self, text: &str) -> Result<Embedding, E> {
-        let bytes = STANDARD.decode_to_vec(text).ok().filter(|bytes| bytes.len().is_multiple_of(4));
-        let bytes = bytes.ok_or_else(|| E::invalid_value(Unexpected::Str(text), &self))?;
-        Ok(Embedding(decode_f32_values(&bytes)))
+        let decode_values = || {
+            let byte_count = STANDARD.decoded_length(text.as_bytes()).ok()?;
+            let mut values = vec![0.0; byte_count.is_multiple_of(4).then_some(byte_count / 4)?];
+            let output = Out::from_slice(bytemuck::cast_slice_mut(&mut values));
+            STANDARD.decode(text.as_bytes(), output).ok()?;
+            Some(Embedding(values))
+        };
+        decode_values().ok_or_else(|| E::invalid_value(Unexpected::Str(text), &self))
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Embedding, A::Error> {

@@ -82,6 +82,7 @@ define_headers! {
     ContentSecurityPolicy = 25, "content-security-policy";
     ContentTypeOptions = 26, "x-content-type-options";
     ReferrerPolicy = 27, "referrer-policy";
+    Accept = 28, "accept";
 }
 
 impl Header {

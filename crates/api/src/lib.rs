@@ -6,6 +6,7 @@
 
 mod activity;
 mod backup;
+pub mod binary;
 mod cluster;
 mod conflicts;
 mod embedding;

@@ -133,9 +133,15 @@ impl MemoryRenderer {
         self.write_raw(entry.metadata());
         // Entries of format 1 can have a time in year 0, which clients cannot decode.
         self.write_raw(r#","created_at":""#);
+        let start = self.output.len();
         entry.created_at().max(MIN_DATE_TIME).append_text(&mut self.output);
+        let created_range = start..self.output.len();
         self.write_raw(r#"","updated_at":""#);
-        entry.updated_at().max(MIN_DATE_TIME).append_text(&mut self.output);
+        if entry.updated_at() == entry.created_at() {
+            self.output.extend_from_within(created_range);
+        } else {
+            entry.updated_at().max(MIN_DATE_TIME).append_text(&mut self.output);
+        }
         self.write_origin(r#"","origin":""#, entry.origin());
         self.write_value(r#"","sequence":"#, &entry.sequence());
         let vector_id = entry.vector_id();
@@ -224,7 +230,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::{GetResponse, ListResponse, SearchResponse};
+    use crate::{GetResponse, ListResponse, SearchResponse, binary};
 
     fn parse_canonical<T: Serialize + serde::de::DeserializeOwned>(json: Vec<u8>) -> T {
         let value = serde_json::from_slice(&json).unwrap();
@@ -233,7 +239,7 @@ mod tests {
     }
 
     #[test]
-    fn the_output_equals_that_of_serde() {
+    fn the_output_equals_that_of_serde_and_the_binary_form() {
         let origin: Origin = "r1-1.0a".parse().unwrap();
         let mut builder = FrameBuilder::new(origin, None);
         for character in ('\0'..='\u{80}').chain(['東']) {
@@ -282,6 +288,15 @@ mod tests {
             let scores = Scores { score: 0.25, vector_score, keyword_score, bm25_score };
             let hits = entries().map(|entry| (entry, scores));
             let search: SearchResponse = parse_canonical(renderer().render_search(hits, 3, &read));
+            let hits = Vec::from_iter(entries().map(|entry| (entry, scores))).into_iter();
+            let one_shard = ReadFields { shard_watermarks: Default::default(), ..read.clone() };
+            let encoded = binary::encode_search(hits.clone(), 3, &one_shard, count > 2, 0);
+            assert_eq!(
+                serde_json::to_vec(&binary::decode_search(&encoded).unwrap()).unwrap(),
+                MemoryRenderer::new(0, count > 2).render_search(hits, 3, &one_shard)
+            );
+            let mut prefixes = (0..encoded.len().min(1000)).map(|length| &encoded[..length]);
+            assert!(prefixes.all(|prefix| binary::decode_search(prefix).is_none()));
             let list: ListResponse =
                 parse_canonical(renderer().render_list(entries(), None, &read));
             assert_eq!(

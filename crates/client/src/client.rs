@@ -9,7 +9,7 @@ use bytes::Bytes;
 use http::{HeaderValue, StatusCode};
 use parking_lot::Mutex;
 use recallstore_api::headers::Header;
-use recallstore_api::{ErrorResponse, StatusResponse};
+use recallstore_api::{ErrorResponse, StatusResponse, binary};
 use recallstore_model::{ErrorCode, ShardId, StoreError, Timestamp};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
@@ -242,6 +242,9 @@ impl Cluster {
             if is_set {
                 message.head.headers.insert(header, "true");
             }
+        }
+        if request.accepts_binary && connection.is_framed() {
+            message.head.headers.insert(Header::Accept, binary::MEDIA_TYPE);
         }
         let sent_at = Instant::now();
         let (head, frames) = endpoint.send_request(connection, request.class, message).await?;

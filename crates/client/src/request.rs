@@ -60,6 +60,8 @@ pub(crate) struct Request {
     pub token: RequestToken,
     /// Whether the route accepts a `token` field, and `body` has none.
     pub accepts_token_field: bool,
+    /// Whether the caller can parse the binary form of the response.
+    pub accepts_binary: bool,
     /// Receives the token of a 404, which is a read of the memory's tombstone.
     pub session_token: Option<crate::SessionToken>,
     /// `None` for a read.
@@ -86,6 +88,7 @@ impl Request {
             assistant_hash: 0,
             token: RequestToken::default(),
             accepts_token_field: false,
+            accepts_binary: false,
             session_token: None,
             attempts: None,
             requires_time: false,

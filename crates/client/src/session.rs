@@ -7,6 +7,7 @@ use recallstore_api::{
     BatchResponse, ConflictsResponse, CountRequest, CountResponse, DeleteMatchingRequest,
     DeleteMatchingResponse, EraseRequest, GetResponse, ImportRequest, ImportResponse, ListRequest,
     ListResponse, MemoryBody, MemoryPatch, Receipt, SearchRequest, SearchResponse, TraceResponse,
+    binary,
 };
 use recallstore_model::{EntityTag, ErrorCode, choose_request_timestamp, limits};
 use serde::de::DeserializeOwned;
@@ -22,7 +23,7 @@ use crate::shard_router::RoutingKey;
 use crate::target::Target;
 use crate::token::RequestToken;
 use crate::unresolved::{OutcomeGuard, WriteSet};
-use crate::{Client, Error, Precondition, SessionToken, WriteOptions};
+use crate::{Client, Error, Failure, Precondition, SessionToken, WriteOptions};
 
 /// A sequence of requests that sees its own acknowledged writes on every replica.
 /// It holds no connection. Clones share the token, and requests may run concurrently.
@@ -272,12 +273,16 @@ impl Session {
         assistant: &str,
         search: &SearchRequest,
     ) -> Result<SearchResponse<'static>, Error> {
-        let request = build_assistant_request(assistant, "/search")?;
-        self.send_request(request.with_body(search)?).await
+        let mut request = build_assistant_request(assistant, "/search")?.with_body(search)?;
+        request.accepts_binary = true;
+        let body: Bytes = self.dispatch_with_token(&mut request).await?;
+        let mut response = parse_search(&body).map_err(Error::Unavailable)?;
+        self.merge_response(&request, &mut response);
+        Ok(response)
     }
 
-    /// Like [`Self::search_memories`], but returns the response's JSON. A caller that only passes
-    /// the results on saves the allocations of parsing them. Its `token` may lack other shards.
+    /// Like [`Self::search_memories`], but returns the response's JSON. It is for a caller that
+    /// only passes the results on. Its `token` may lack other shards.
     pub async fn search_memories_as_json(
         &self,
         assistant: &str,
@@ -488,6 +493,16 @@ struct TokenField {
 struct SingleOperationResponse {
     receipts: [Receipt<'static>; 1],
     token: String,
+}
+
+fn parse_search(body: &[u8]) -> Result<SearchResponse<'static>, Failure> {
+    if !binary::is_binary(body) {
+        return parse_body(StatusCode::OK, body);
+    }
+    binary::decode_search(body).ok_or_else(|| Failure::InvalidResponse {
+        status: StatusCode::OK.as_u16(),
+        cause: format!("the binary body of {} bytes is malformed", body.len()),
+    })
 }
 
 // Names are checked here because an empty path segment could select another route.

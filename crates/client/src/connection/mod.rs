@@ -43,6 +43,12 @@ pub(crate) enum Connection {
     Shared(Sender, StreamSlot),
 }
 
+impl Connection {
+    pub fn is_framed(&self) -> bool {
+        matches!(self, Self::Shared(Sender::Framed(_), _))
+    }
+}
+
 /// The unread part of a response.
 pub(crate) enum ResponseBody {
     Http1 { frames: Incoming, connection: Http1Connection },

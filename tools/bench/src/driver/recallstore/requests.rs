@@ -86,7 +86,13 @@ impl Driver for RecallstoreDriver {
         vector: Vec<f32>,
     ) -> Result<(), OperationError> {
         let session = self.traffic_clients.resume_session(route);
-        session.search_memories_as_json(&route.assistant, &build_search(query, vector)).await?;
+        let search = build_search(query, vector);
+        if self.target.client_options.is_framed_protocol_enabled {
+            // Only this method gets the binary form.
+            session.search_memories(&route.assistant, &search).await?;
+        } else {
+            session.search_memories_as_json(&route.assistant, &search).await?;
+        }
         Ok(())
     }
 
