@@ -1,12 +1,39 @@
 //! The signed binary form of a [`Token`].
 
-use base64_simd::URL_SAFE_NO_PAD;
+use base64_simd::{Out, URL_SAFE_NO_PAD};
+use serde::Serialize;
+use smallvec::SmallVec;
 
 use super::write_summary::SessionWrites;
 use super::{Token, TokenPart};
 use crate::{DateTime, ShardId, StoreError, Timestamp};
 
 const SIGNATURE_BYTES: usize = 16;
+
+/// The bytes of one part. Those of a usual part need no allocation.
+#[derive(Default)]
+pub(super) struct Payload(SmallVec<[u8; 320]>);
+
+impl Payload {
+    pub fn append_value(&mut self, value: &impl Serialize) {
+        postcard::serialize_with_flavor(value, self).expect("integers always serialize")
+    }
+}
+
+/// postcard's own flavor for a growing buffer extends it through an iterator, also for one byte.
+impl postcard::ser_flavors::Flavor for &mut Payload {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
 
 /// The cluster-wide secret that signs tokens.
 #[derive(Clone)]
@@ -40,14 +67,14 @@ impl Token {
             &self.observations,
             self.date_offset_seconds,
         );
-        let bytes = postcard::to_extend(&content, Vec::with_capacity(96))
-            .expect("integers always serialize");
-        let mut bytes = self.summary.append_to(bytes, &self.writes);
+        let mut payload = Payload::default();
+        payload.append_value(&content);
+        self.summary.append_to(&mut payload, &self.writes);
         if self.omitted_reads_time != Timestamp(0) || !self.recent_embeddings.is_empty() {
-            bytes = postcard::to_extend(&(self.omitted_reads_time, &self.recent_embeddings), bytes)
-                .expect("integers always serialize");
+            payload.append_value(&(self.omitted_reads_time, &self.recent_embeddings));
         }
-        bytes.extend(key.sign_payload(&bytes, shard_id));
+        let bytes = &mut payload.0;
+        bytes.extend_from_slice(&key.sign_payload(bytes, shard_id));
         let suffix_bytes = ".s".len() + shard_id.depth();
         let mut text =
             String::with_capacity(URL_SAFE_NO_PAD.encoded_length(bytes.len()) + suffix_bytes);
@@ -84,14 +111,13 @@ impl Token {
 
     /// Decodes the fields before `summary`, and returns the rest of `payload` too.
     fn decode_prefix(payload: &[u8]) -> Option<(Self, &[u8])> {
-        let (fields, remainder): ((_, Vec<_>, _, _, _, _, _), _) =
-            postcard::take_from_bytes(payload).ok()?;
+        let (fields, remainder) = postcard::take_from_bytes(payload).ok()?;
         let (timestamp, writes, omitted, reads, known_member_count, observations, offset) = fields;
         let token = Self {
             timestamp,
             date_offset_seconds: offset,
             known_member_count,
-            writes: writes.into(),
+            writes,
             omitted,
             reads,
             observations,
@@ -119,8 +145,7 @@ impl TokenPart<'_> {
         // A varint of 64 bits has at most 10 bytes, and every part has more than these 12.
         let mut bytes = [0; 12];
         let prefix = self.payload.as_bytes().first_chunk::<16>()?;
-        let bytes =
-            URL_SAFE_NO_PAD.decode(prefix, base64_simd::Out::from_slice(&mut bytes)).ok()?;
+        let bytes = URL_SAFE_NO_PAD.decode(prefix, Out::from_slice(&mut bytes)).ok()?;
         postcard::from_bytes(bytes).ok()
     }
 

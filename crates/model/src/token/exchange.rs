@@ -113,6 +113,11 @@ impl SentToken {
             return self.encode_response(&merged, shard_id, key);
         }
         let mut response = token.encode_part(shard_id, key);
+        // Most requests send one part, of the answering shard.
+        let is_own_part = || TokenPart::parse(self.text.trim()).shard_id == shard_id;
+        if !self.text.contains(',') && !self.may_have_unresolved_put() && is_own_part() {
+            return response;
+        }
         let mut others: Vec<(ShardId, Cow<'_, str>)> = Vec::new();
         for part in self.iter_parts().filter(|part| part.shard_id != shard_id) {
             if !part.shard_id.is_ancestor_of(shard_id) {
@@ -193,9 +198,17 @@ impl SentToken {
 
     /// Returns the latest `UnresolvedPut::MAX_COUNT` that have not expired at `time`.
     pub fn list_unresolved_puts(&self, time: Timestamp) -> Vec<UnresolvedPut> {
+        if !self.may_have_unresolved_put() {
+            return Vec::new();
+        }
         let parts = self.text.split(',').filter_map(|part| UnresolvedPut::parse(part.trim()));
         let current = parts.filter(|put| put.timestamp >= time - UnresolvedPut::LIFETIME);
         current.sorted_unstable().rev().dedup().take(UnresolvedPut::MAX_COUNT).collect()
+    }
+
+    /// No part that a replica has issued has this character.
+    fn may_have_unresolved_put(&self) -> bool {
+        self.text.contains('~')
     }
 
     /// Yields the parts that replicas have issued.

@@ -19,8 +19,8 @@ impl<'a> TokenPart<'a> {
     /// every replica verifies such a part and refuses a malformed one.
     pub fn parse(text: &'a str) -> Self {
         let parse_suffix = || {
-            let (payload, suffix) = text.rsplit_once('.')?;
-            Some((payload, suffix.parse().ok()?))
+            let index = memchr::memrchr(b'.', text.as_bytes())?;
+            Some((&text[..index], text[index + 1..].parse().ok()?))
         };
         let (payload, shard_id) = parse_suffix().unwrap_or((text, ShardId::ROOT));
         Self { shard_id, text, payload }

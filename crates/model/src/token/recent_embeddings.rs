@@ -46,6 +46,9 @@ impl RecentEmbeddings {
     }
 
     pub fn merge_list(&mut self, other: &Self) {
+        if self.is_empty() {
+            return self.0.clone_from(&other.0);
+        }
         other.0.iter().for_each(|hash| self.insert_hash(*hash));
     }
 

@@ -103,6 +103,15 @@ impl TokenSet {
         if sent == received {
             return;
         }
+        // Most sessions use one shard, and have no concurrent request.
+        if let [parts] = &mut self.shards[..]
+            && parts.text == sent
+            && let Ok(part) = TokenPart::split_token(received).exactly_one()
+            && part.shard_id == parts.shard_id
+            && !part.is_placeholder()
+        {
+            return parts.merge_response(sent, part.text.to_owned());
+        }
         let join = |left: &(ShardId, String), right: &(ShardId, String)| left.0.cmp(&right.0);
         for pair in group_parts(sent).into_iter().merge_join_by(group_parts(received), join) {
             let shard_id = pair.as_ref().reduce(|sent, _| sent).0;

@@ -3,7 +3,6 @@
 //! Each write starts as a range of its own. Two ranges are joined once a replica sees that nothing
 //! between them is lost, so an entry that was never acknowledged lies in no range.
 
-use itertools::Itertools;
 use smallvec::SmallVec;
 
 use crate::{Incarnation, Sequence};
@@ -31,21 +30,30 @@ impl WriteRanges {
     pub fn insert_range(&mut self, range: WriteRange) {
         self.0.insert(self.0.partition_point(|own| *own < range), range);
         self.join_ranges(|left, right| right.first.0 <= left.last.0.saturating_add(1));
+        if self.0.len() <= MAX_RANGES_PER_ORIGIN {
+            return;
+        }
         let range_count = self.iter().filter(|own| own.origin == range.origin).count();
         let mut has_excess = range_count > MAX_RANGES_PER_ORIGIN;
         self.join_ranges(|left, _| left.origin == range.origin && std::mem::take(&mut has_excess));
     }
 
+    pub fn merge_ranges(&mut self, other: &Self) {
+        if self.0.is_empty() {
+            return self.0.extend_from_slice(&other.0);
+        }
+        other.iter().for_each(|range| self.insert_range(range));
+    }
+
     /// Joins each two adjacent ranges of one origin for which `should_join` returns true.
     pub fn join_ranges(&mut self, mut should_join: impl FnMut(WriteRange, WriteRange) -> bool) {
-        let join_pair = |left: WriteRange, right: WriteRange| {
-            if left.origin == right.origin && should_join(left, right) {
-                Ok(WriteRange { last: left.last.max(right.last), ..left })
-            } else {
-                Err((left, right))
+        self.0.dedup_by(|right, left| {
+            let is_joined = left.origin == right.origin && should_join(*left, *right);
+            if is_joined {
+                left.last = left.last.max(right.last);
             }
-        };
-        self.0 = self.iter().coalesce(join_pair).collect();
+            is_joined
+        });
     }
 
     /// Removes the sequences of `origin` after `last`.

@@ -232,7 +232,8 @@ impl Dispatcher {
         let is_oversized = peer.is_none() && head_bytes > MAX_HEAD_BYTES;
         // A refusal ends at once, and so does not occupy the few permits for refusals.
         let is_inline = is_inline || exchange.is_beyond_share;
-        let mut request = Box::pin(async move {
+        // The future has 7 KB, and `Box::pin` would build it on the stack and then copy it.
+        let request = Box::write(Box::new_uninit(), async move {
             let (head, body) = if is_oversized {
                 exchange.refuse_head()
             } else {
@@ -240,6 +241,7 @@ impl Dispatcher {
             };
             stream.send_response(head, body).await;
         });
+        let mut request = Box::into_pin(request);
         // The task's first poll replaces this waker.
         if is_inline && request.poll_unpin(&mut Context::from_waker(Waker::noop())).is_ready() {
             return;
