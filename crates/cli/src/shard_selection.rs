@@ -5,6 +5,7 @@ use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use recallstore_client::api::ShardDescription;
 use recallstore_client::{Client, Error, ReplicaClient, ShardId};
+use recallstore_model::ShardRange;
 
 use crate::connection::ClientArguments;
 use crate::output::{join_values, print_diagnostic};
@@ -29,6 +30,7 @@ pub struct ReplicaSelection {
 /// One shard, and a client of its selected members.
 pub struct ShardClient {
     pub id: ShardId,
+    pub range: ShardRange,
     pub client: Client,
 }
 
@@ -53,7 +55,11 @@ impl ShardArguments {
             && client.get_status().await?.shard_id.is_root()
             && !arguments.selects_balancer().await?
         {
-            return Ok(vec![ShardClient { id: ShardId::ROOT, client }]);
+            return Ok(vec![ShardClient {
+                id: ShardId::ROOT,
+                range: ShardRange::default(),
+                client,
+            }]);
         }
         let selected = client.list_replicas();
         let connect_to_shard = |shard: ShardDescription| {
@@ -61,7 +67,8 @@ impl ShardArguments {
             let urls = selected.iter().map(|replica| replica.url().to_owned());
             let urls = Vec::from_iter(urls.filter(|url| members.contains(url)));
             let urls = if urls.is_empty() { members } else { urls };
-            Ok(ShardClient { id: shard.id, client: arguments.create_client_for(urls)? })
+            let range = ShardRange { start: shard.start, end: shard.end };
+            Ok(ShardClient { id: shard.id, range, client: arguments.create_client_for(urls)? })
         };
         self.fetch_shards(&client).await?.into_iter().map(connect_to_shard).collect()
     }

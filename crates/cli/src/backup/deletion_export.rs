@@ -1,12 +1,12 @@
 //! `backup export-deletions`.
 
-use std::fs::{DirBuilder, File};
+use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use recallstore_client::ReplicaClient;
-use recallstore_model::{DateTime, Entry, VersionVector};
+use recallstore_model::{DateTime, Entry, ShardId, VersionVector};
 use serde_json::json;
 
 use super::DIRECTORY_MODE;
@@ -39,7 +39,7 @@ pub async fn export_deletions(arguments: &ExportArguments) -> Result<()> {
     let shards = source.connect_to_shards().await?;
     let is_sharded = shards.len() > 1;
     if is_sharded {
-        create_directory(file)?;
+        create_directory(file, &backups)?;
     }
     let (mut exports, mut failure) = (Vec::new(), None);
     for shard in &shards {
@@ -48,9 +48,12 @@ pub async fn export_deletions(arguments: &ExportArguments) -> Result<()> {
         } else {
             file
         };
+        // After a split, each child continues the file of its parent.
+        let ancestor_paths = list_ancestor_paths(file, shard.id);
+        let previous = [path.clone()].into_iter().chain(ancestor_paths).find(|path| path.exists());
         let export = async |corrupt| {
             let backup = backups.find_backup(shard.id)?.open_archive()?;
-            export_shard(path, backup, source, shard, corrupt).await
+            export_shard(path, previous.as_deref(), backup, source, shard, corrupt).await
         };
         match retry_after_repairs(source, export).await {
             Ok(export) => exports.push(export),
@@ -61,6 +64,10 @@ pub async fn export_deletions(arguments: &ExportArguments) -> Result<()> {
         }
     }
     failure.map_or(Ok(()), Err)?;
+    let ancestor_paths = shards.iter().flat_map(|shard| list_ancestor_paths(file, shard.id));
+    for path in ancestor_paths.filter(|path| path.exists()) {
+        fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+    }
     let deletion_count: u64 = exports.iter().map(|export| export.0).sum();
     let start = backups.backups.iter().map(|backup| backup.created_at).min();
     let (start, end) =
@@ -78,38 +85,62 @@ pub async fn export_deletions(arguments: &ExportArguments) -> Result<()> {
     print_line(&format!("{subject} {deletion_count} deletions, from {start} to {end}."))
 }
 
-fn create_directory(path: &Path) -> Result<()> {
+/// Yields the files that the ancestors of `shard_id` have in `directory`, the nearest first.
+fn list_ancestor_paths(directory: &Path, shard_id: ShardId) -> impl Iterator<Item = PathBuf> {
+    shard_id.ancestors().map(|id| build_file_path(directory, id, ArchiveKind::Deletions))
+}
+
+/// Makes `path` a directory. If it is the file of shard `s`, from before the first split, that
+/// file moves into the directory.
+fn create_directory(path: &Path, backups: &BackupSet) -> Result<()> {
     if path.is_dir() {
         return Ok(());
     }
-    ensure!(
-        !path.exists(),
-        "{} is a file, but a cluster with several shards needs a directory; choose a new path",
-        path.display()
-    );
+    let has_root_file = path.exists();
+    if has_root_file {
+        let root = backups.find_backup(ShardId::ROOT);
+        root.and_then(|backup| open_deletions(path, &backup.open_archive()?)).with_context(|| {
+            format!(
+                "{} is a file, but a cluster with several shards needs a directory; choose a new path",
+                path.display()
+            )
+        })?;
+    }
+    // A run that is interrupted between the two renames is finished by the next one.
+    let staging = path.with_added_extension("partial");
     let create_durably = || {
-        DirBuilder::new().mode(DIRECTORY_MODE).create(path)?;
+        DirBuilder::new().recursive(staging.is_dir()).mode(DIRECTORY_MODE).create(&staging)?;
+        if has_root_file {
+            fs::rename(path, build_file_path(&staging, ShardId::ROOT, ArchiveKind::Deletions))?;
+            File::open(&staging)?.sync_all()?;
+        }
+        fs::rename(&staging, path)?;
         File::open(path.join(".."))?.sync_all()
     };
     create_durably().with_context(|| format!("cannot create {}", path.display()))
 }
 
-/// Writes or extends the file at `path`. `backup` is that of `shard` or of its ancestor, whose
-/// origins and sequences the shard has kept. Returns the number of deletions, and their end time.
+/// Writes the file at `path`, which extends the one at `previous_path`. That file and `backup` are
+/// of `shard` or of its ancestor, whose origins and sequences the shard has kept. Returns the number
+/// of deletions, and their end time.
 async fn export_shard(
     path: &Path,
+    previous_path: Option<&Path>,
     backup: ArchiveReader,
     arguments: &SourceArguments,
     shard: &ShardClient,
     corrupt: Option<ReplicaClient>,
 ) -> Result<(u64, DateTime)> {
-    let previous = path.exists().then(|| open_deletions(path, &backup));
-    let previous = previous.transpose()?;
+    let previous = previous_path.map(|path| open_deletions(path, &backup)).transpose()?;
     if let Some(previous) = &previous {
         let shard_id = previous.header.source.shard_id;
-        ensure!(shard_id == shard.id, "{} has the deletions of shard {shard_id}", path.display());
+        ensure!(
+            shard_id == shard.id || shard_id.is_ancestor_of(shard.id),
+            "{} has the deletions of shard {shard_id}",
+            previous.path.display()
+        );
     }
-    let mut writer = ArchiveWriter::create(path, previous.is_some())?;
+    let mut writer = ArchiveWriter::create(path, previous_path == Some(path))?;
     let backup_watermark = backup.header.compute_gapless_watermark();
     let exported = previous.as_ref().unwrap_or(&backup).header.compute_gapless_watermark();
 
@@ -142,6 +173,7 @@ async fn export_shard(
     source.format_version = backup.header.source.format_version;
     let mut encoder = DeletionEncoder::new(source.format_version);
     encoder.backup_watermark = VersionVector::from(&backup.header.source.watermark);
+    encoder.shard = source.to_shard();
     let created_at = source.created_at;
     let since = Some(backup.header.source.watermark);
     writer.write_header(ArchiveKind::Deletions, &Header { source, since, gaps: Vec::new() })?;

@@ -88,6 +88,14 @@ impl<M> ShardMap<M> {
         Some(&self.records[index])
     }
 
+    /// Returns the shard `id`, or else its ancestor or its descendants.
+    pub fn find_related(&self, id: ShardId) -> &[ShardRecord<M>] {
+        let is_related = |record: &ShardRecord<M>| record.id.is_related_to(id);
+        let start = self.records.partition_point(|record| record.id < id && !is_related(record));
+        let candidates = &self.records[start..];
+        &candidates[..candidates.partition_point(is_related)]
+    }
+
     /// Returns the index in [`Self::records`] of the shard that has `assistant`.
     pub fn find_owner_index(&self, assistant: &str) -> usize {
         self.records.partition_point(|record| record.range.start.as_str() <= assistant) - 1

@@ -1,6 +1,8 @@
 //! Merges the maps of replicas. The result does not depend on the order, and repeats have no effect.
 
-use super::{ShardMap, ShardRecord};
+use std::collections::BTreeMap;
+
+use super::{Shard, ShardMap, ShardRecord};
 use crate::{Member, ReplicaName, StoreError};
 
 impl ShardRecord {
@@ -38,19 +40,39 @@ fn get_sort_key(member: &Member) -> (&str, usize, ReplicaName) {
 }
 
 impl ShardMap {
-    /// Returns this map merged with `records`. It fails if one of them is not a shard of this map
-    /// with the same range.
+    /// Returns this map merged with `records`. Descendants replace their ancestor, and so must cover
+    /// its whole range. It fails if the range of a record contradicts those of this map.
     pub fn merge_records(&self, records: &[ShardRecord]) -> Result<Self, StoreError> {
-        let mut merged = self.records().to_vec();
+        let mut merged =
+            BTreeMap::from_iter(self.records().iter().map(|own| (own.id, own.clone())));
         for record in records {
-            let own = &mut merged[self.find_owner_index(&record.range.start)];
-            if (own.id, &own.range) != (record.id, &record.range) {
-                let (other, own) = (record.to_shard(), own.to_shard());
-                let message = format!("one shard map has {other}, but the other has {own}");
-                return Err(StoreError::invalid_request(message));
+            self.check_shard(&record.to_shard())?;
+            if self.find_related(record.id).iter().all(|own| !record.id.is_ancestor_of(own.id)) {
+                let build_empty = || ShardRecord::new(record.to_shard(), Vec::new());
+                merged.entry(record.id).or_insert_with(build_empty).merge_record(record);
+                record.id.ancestors().for_each(|ancestor| _ = merged.remove(&ancestor));
             }
-            own.merge_record(record);
         }
-        Self::new(merged)
+        let merged = Self::new(merged.into_values().collect())?;
+        self.records().iter().try_for_each(|own| merged.check_shard(&own.to_shard()))?;
+        Ok(merged)
+    }
+
+    /// Fails unless `shard` is one of this map, or one from before or after a split.
+    pub fn check_shard(&self, shard: &Shard) -> Result<(), StoreError> {
+        let related = self.find_related(shard.id);
+        let is_consistent = match related {
+            [] => false,
+            [own] if own.id.is_ancestor_of(shard.id) => own.range.contains_range(&shard.range),
+            [first, .., last] | [first @ last] => {
+                (&first.range.start, &last.range.end) == (&shard.range.start, &shard.range.end)
+            }
+        };
+        if is_consistent {
+            return Ok(());
+        }
+        let own = related.first().unwrap_or(self.find_owner(&shard.range.start)).to_shard();
+        let message = format!("one shard map has {shard}, but the other has {own}");
+        Err(StoreError::invalid_request(message))
     }
 }

@@ -1,6 +1,6 @@
 //! Pins the log of one snapshot, so that a client can copy it (journal/backup.md).
 
-use recallstore_model::{ErrorCode, KeyId, StoreError, Timestamp, VersionVector};
+use recallstore_model::{ErrorCode, KeyId, Shard, StoreError, Timestamp, VersionVector};
 use recallstore_storage::{LogRange, SalvageFile, StoredPage, read_synced_sequences};
 
 use crate::Replica;
@@ -12,6 +12,8 @@ const PAGE_BYTES: usize = 4 << 20;
 pub struct PinnedLog {
     /// For `Replica::is_generation_erased`.
     pub generation: u64,
+    /// The stored shard. During a cleanup, the pages also have some entries outside it.
+    pub shard: Shard,
     pub watermark: VersionVector,
     pub active_key_ids: Vec<KeyId>,
     pub pages: Vec<StoredPage>,
@@ -52,6 +54,7 @@ impl Replica {
         pages.iter_mut().for_each(|page| page.tolerate_read_errors(&self.volume));
         Ok(PinnedLog {
             generation,
+            shard: Shard::clone(&snapshot.stored_shard),
             watermark,
             active_key_ids: Vec::new(),
             pages,
@@ -87,6 +90,7 @@ impl Replica {
         let start = ranges.map(|(range, _)| range.start).min().unwrap_or(end);
         Ok(PinnedLog {
             generation,
+            shard: Shard::clone(&snapshot.stored_shard),
             watermark: snapshot.watermark.clone(),
             active_key_ids: snapshot.control.list_active_ids()?,
             pages: snapshot.log.split_into_pages(LogRange { start, end }, PAGE_BYTES),

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use recallstore_model::{Member, ReplicaName, Shard, ShardId, ShardMap, ShardRange, ShardRecord};
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +40,7 @@ struct ShardTable {
 }
 
 /// Returns the map with which the replica of `config` starts. It fails unless the map has that
-/// replica's shard, with the range of `[shard]`.
+/// replica's shard with the range of `[shard]`, or is from before or after a split of it.
 pub fn read_shard_map(config: &ServerConfig) -> Result<ShardMap> {
     let (path, shard) = (&config.shard_map_file, config.get_shard());
     let parse_file = || anyhow::Ok(toml::from_str::<ShardMapFile>(&read_file(path)?)?);
@@ -58,12 +58,14 @@ pub fn read_shard_map(config: &ServerConfig) -> Result<ShardMap> {
     let map = map.with_context(|| {
         format!("{} is not a valid shard map; copy it from another replica", path.display())
     })?;
-    let mapped = map.find_by_id(shard.id).unwrap_or(map.find_owner(&shard.range.start)).to_shard();
-    ensure!(mapped == shard, "[shard] is {shard}, but {} has {mapped}", path.display());
-    if let Some((record, _)) = map.find_member(config.name) {
-        let (name, path) = (config.name, path.display());
+    let (name, path) = (config.name, path.display());
+    if map.check_shard(&shard).is_err() {
+        bail!("[shard] is {shard}, but {path} has {}", map.find_related(shard.id)[0].to_shard());
+    }
+    let lists_name = |record: &ShardRecord| record.members.iter().any(|each| each.name == name);
+    if let Some((record, _)) = map.find_member(name) {
         ensure!(
-            record.id == shard.id,
+            map.find_related(shard.id).iter().any(lists_name),
             "[shard] is {shard}, but {path} has {name} in {}",
             record.id
         );

@@ -124,6 +124,7 @@ impl Api {
         };
         let PinnedLog {
             generation,
+            shard,
             watermark,
             active_key_ids,
             pages,
@@ -142,9 +143,9 @@ impl Api {
                 cluster_id: config.cluster_id.to_string(),
                 restored_at: config.restored_at,
                 dimension: config.dimension,
-                shard_id: config.shard.id,
-                range_start: config.shard.range.start.clone(),
-                range_end: config.shard.range.end.clone(),
+                shard_id: shard.id,
+                range_start: shard.range.start,
+                range_end: shard.range.end,
                 origin: config.origin,
                 created_at: self.replica.get_date(),
                 watermark: watermark.iter().collect(),
