@@ -57,7 +57,7 @@ pub use recallstore_model::SplitPhase as ShardPhase;
 pub use record::MemoryRecord;
 pub use render::{MemoryRenderer, Scores};
 pub use serde_adapters::deserialize_optional_integer;
-pub use shards::{ShardDescription, ShardMember, ShardsResponse};
+pub use shards::{ShardDescription, ShardMember, ShardsResponse, SplitRequest, SplitResponse};
 pub use status::{
     AuditResponse, Counters, IndexStatus, OkResponse, PeerState, PeerStatus, Progress,
     ReplicaState, StatusResponse,

@@ -6,6 +6,8 @@ use recallstore_model::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::ShardPhase;
+
 /// The response of `GET /v1/shards`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ShardsResponse {
@@ -33,6 +35,39 @@ pub struct ShardMember {
     pub region: String,
     /// Where clients reach it, as `http(s)://HOST:PORT`.
     pub url: String,
+}
+
+/// The body of `POST /v1/shards/{shard_id}/split`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SplitRequest {
+    /// The id in the path.
+    pub id: ShardId,
+    /// The lowest assistant name of the upper child. The default divides the data evenly.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub boundary: Option<String>,
+    /// The members of the upper child. The default is every second one of each region.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upper_members: Option<Vec<ReplicaName>>,
+    /// Accept a child with one member in a region, which takes no writes while it is cut off.
+    #[serde(default)]
+    pub allow_single_member_regions: bool,
+    /// Only return the plan that is in force or would be proposed.
+    #[serde(default)]
+    pub dry_run: bool,
+}
+
+/// The plan of a split.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SplitResponse {
+    pub parent_id: ShardId,
+    /// The lowest assistant name of the upper child.
+    pub boundary: String,
+    /// The lower and the upper child.
+    #[schema(value_type = Vec<ShardId>, min_items = 2, max_items = 2)]
+    pub child_ids: [ShardId; 2],
+    /// How far the answering replica is. While it is `proposed`, a concurrent request can replace the plan.
+    pub phase: ShardPhase,
 }
 
 impl ShardsResponse {

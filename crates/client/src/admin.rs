@@ -6,15 +6,18 @@ use bytes::Bytes;
 use http::{Method, StatusCode};
 use recallstore_api::{
     AuditResponse, ClusterAuditRequest, ClusterAuditResponse, ClusterResponse, LogResponse,
-    MembersResponse, OkResponse, OpenBackupRequest, OpenBackupResponse, StatusResponse,
+    MembersResponse, OkResponse, OpenBackupRequest, OpenBackupResponse, ShardsResponse,
+    SplitRequest, SplitResponse, StatusResponse,
 };
 use recallstore_model::{Origin, Sequence};
 use serde::de::DeserializeOwned;
 
+use crate::ShardId;
 use crate::client::{Cluster, RoutingHeaders, parse_body};
 use crate::endpoint::Endpoint;
 use crate::members::MEMBERS_PATH;
 use crate::request::Request;
+use crate::shards::{SHARDS_PATH, build_split_request};
 use crate::{Error, Failure};
 
 const CLUSTER_AUDIT_PATH: &str = "/v1/cluster/audit";
@@ -41,6 +44,17 @@ impl ReplicaClient {
     /// Returns the members and the removals that this replica knows of.
     pub async fn list_members(&self) -> Result<MembersResponse, Error> {
         self.send_with_timeout(Request::new(Method::GET, MEMBERS_PATH.to_owned())?).await
+    }
+
+    /// Returns this replica's shard map.
+    pub async fn list_shards(&self) -> Result<ShardsResponse, Error> {
+        self.send_with_timeout(Request::new(Method::GET, SHARDS_PATH.to_owned())?).await
+    }
+
+    /// Returns the phase that the split of `shard_id` has reached on this member of it.
+    pub async fn get_split(&self, shard_id: ShardId) -> Result<SplitResponse, Error> {
+        let request = SplitRequest { id: shard_id, dry_run: true, ..SplitRequest::default() };
+        self.send_with_timeout(build_split_request(&request)?).await
     }
 
     /// Cross-checks the rows, the index and the log. It reads all data, so it has no timeout.

@@ -63,9 +63,15 @@ impl LocalCluster {
         &self.shard_map
     }
 
-    /// Returns the replicas of the shard `id` whose directories are present.
+    /// Returns the replicas of the shard `id` whose directories are present. Until a split is
+    /// recorded, their `[shard]` is an ancestor of it.
     pub fn iter_replicas(&self, id: ShardId) -> impl Iterator<Item = &LocalReplica> {
-        self.replicas.iter().filter(move |replica| replica.config.get_shard().id == id)
+        self.replicas.iter().filter(move |LocalReplica { config, .. }| {
+            let configured_id = config.get_shard().id;
+            let is_mapped =
+                || self.shard_map.find_member(config.name).is_some_and(|found| found.0.id == id);
+            configured_id == id || configured_id.is_ancestor_of(id) && is_mapped()
+        })
     }
 
     pub fn dimension(&self) -> usize {
@@ -103,12 +109,21 @@ impl LocalCluster {
     }
 }
 
-/// Returns the first valid map of `replicas`, or `None` if they are empty. A shard that has one of
+/// Returns the first valid map of `replicas` with all recorded splits, or `None` if they are empty. A shard that has one of
 /// them gets the first one's `[[members]]`, which `cluster add` and `cluster remove` update.
 fn build_shard_map(replicas: &[LocalReplica]) -> Result<Option<ShardMap>> {
     let mut maps = replicas.iter().map(|replica| read_shard_map(&replica.config));
     let Some(first) = maps.next() else { return Ok(None) };
-    let map = first.or_else(|error| maps.find_map(Result::ok).ok_or(error))?;
+    let mut map = first.or_else(|error| maps.find_map(Result::ok).ok_or(error))?;
+    // A split is recorded only in the files of its own members.
+    for LocalReplica { config, .. } in replicas {
+        if map.find_by_id(config.get_shard().id).is_none()
+            && map.find_related(config.get_shard().id).len() == 1
+            && let Ok(newer) = read_shard_map(config)
+        {
+            map = map.merge_records(newer.records())?;
+        }
+    }
     let mut records = map.records().to_vec();
     for LocalReplica { config, .. } in replicas.iter().rev() {
         let id = config.get_shard().id;

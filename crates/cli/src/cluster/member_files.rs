@@ -1,4 +1,4 @@
-//! Keeps the `[[members]]` of the local `replica.toml` files current, because commands and clients
+//! Keeps `[shard]` and `[[members]]` of the local `replica.toml` files current, because commands and clients
 //! take their URLs from them, and new members their peers. Only acknowledged changes are recorded.
 //! Comments and formatting are preserved.
 
@@ -8,8 +8,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use recallstore_model::{Member, ReplicaName, ShardId, ShardRecord};
+use recallstore_server::add_split_to_shard_map;
 use tempfile::NamedTempFile;
-use toml_edit::{ArrayOfTables, DocumentMut, Table};
+use toml_edit::{ArrayOfTables, DocumentMut, Item, Table, value};
 
 use super::directory::LocalReplica;
 use super::{LocalCluster, read_file};
@@ -30,20 +31,61 @@ pub(super) fn record_addition(
     shard_id: ShardId,
     member: &Member,
 ) -> Result<()> {
-    let Member { name, region, url, peer_address, initial_shard_id } = member;
-    let initial_shard_id = (!initial_shard_id.is_root()).then(|| initial_shard_id.to_string());
-    let fields =
-        [("name", name.as_str()), ("region", region), ("url", url), ("peer_address", peer_address)];
-    let fields =
-        fields.into_iter().chain(initial_shard_id.as_deref().map(|id| ("initial_shard_id", id)));
     for replica in cluster.iter_replicas(shard_id) {
-        if replica.config.members.iter().all(|listed| listed.name != *name) {
-            edit_members(&replica.config_path, |members| {
-                members.push(Table::from_iter(fields.clone()))
+        if replica.config.members.iter().all(|listed| listed.name != member.name) {
+            edit_members(&replica.config_path, |members| members.push(build_member_table(member)))?;
+        }
+    }
+    Ok(())
+}
+
+/// Gives each member of the split shard `parent_id` its child as `[shard]`, only that child's
+/// `[[members]]`, and a map with `records`, which are the parent's descendants.
+pub fn record_split(
+    cluster: &LocalCluster,
+    parent_id: ShardId,
+    records: &[ShardRecord],
+) -> Result<()> {
+    for child_id in parent_id.children().into_iter().flatten() {
+        // The child itself may have been split since.
+        let parts = Vec::from_iter(records.iter().filter(|part| part.id.is_related_to(child_id)));
+        let (first, last) = parts.first().zip(parts.last()).context("the map lacks a child")?;
+        let members = Vec::from_iter(parts.iter().flat_map(|part| &part.members));
+        let is_member = |name: &str| members.iter().any(|member| member.name.as_str() == name);
+        let is_outdated = |LocalReplica { config, .. }: &&LocalReplica| {
+            is_member(config.name.as_str()) && config.get_shard().id.is_ancestor_of(child_id)
+        };
+        for LocalReplica { config_path, config } in cluster.replicas.iter().filter(is_outdated) {
+            // First, because a replica with a `[shard]` does not start without a map.
+            add_split_to_shard_map(config, records)?;
+            edit_document(config_path, |document| {
+                let shard = document["shard"].or_insert(toml_edit::table());
+                shard["id"] = value(child_id.to_string());
+                shard["start"] = value(&first.range.start);
+                shard["end"] = last.range.end.as_ref().map_or(Item::None, value);
+                let tables = get_member_tables(document)?;
+                tables.retain(|table| table["name"].as_str().is_some_and(is_member));
+                let is_unlisted =
+                    |member: &&&Member| config.members.iter().all(|each| each.name != member.name);
+                tables.extend(
+                    members.iter().filter(is_unlisted).map(|each| build_member_table(each)),
+                );
+                Ok(())
             })?;
         }
     }
     Ok(())
+}
+
+fn build_member_table(member: &Member) -> Table {
+    let Member { name, region, url, peer_address, initial_shard_id } = member;
+    let fields =
+        [("name", name.as_str()), ("region", region), ("url", url), ("peer_address", peer_address)];
+    let mut table = Table::from_iter(fields);
+    if !initial_shard_id.is_root() {
+        table["initial_shard_id"] = value(initial_shard_id.to_string());
+    }
+    table
 }
 
 pub(super) fn record_removal(cluster: &LocalCluster, name: ReplicaName) -> Result<()> {
@@ -67,9 +109,17 @@ pub(super) fn record_removal(cluster: &LocalCluster, name: ReplicaName) -> Resul
 }
 
 fn edit_members(path: &Path, edit: impl FnOnce(&mut ArrayOfTables)) -> Result<()> {
+    edit_document(path, |document| get_member_tables(document).map(edit))
+}
+
+fn get_member_tables(document: &mut DocumentMut) -> Result<&mut ArrayOfTables> {
+    document["members"].as_array_of_tables_mut().context("it has no [[members]] tables")
+}
+
+fn edit_document(path: &Path, edit: impl FnOnce(&mut DocumentMut) -> Result<()>) -> Result<()> {
     let replace_file = || {
         let mut document: DocumentMut = read_file(path)?.parse()?;
-        edit(document["members"].as_array_of_tables_mut().context("it has no [[members]] tables")?);
+        edit(&mut document)?;
         let mut file = NamedTempFile::new_in(get_parent(path))?;
         file.write_all(document.to_string().as_bytes())?;
         file.as_file().set_permissions(path.metadata()?.permissions())?;

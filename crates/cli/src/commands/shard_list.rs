@@ -9,6 +9,7 @@ use recallstore_client::{Error, ReplicaClient, ShardId};
 use serde::Serialize;
 use serde_json::json;
 
+use super::shard_split::format_phase;
 use crate::connection::ClientArguments;
 use crate::output::{join_values, print_diagnostic, print_json, print_table};
 use crate::shard_selection::{ShardArguments, list_urls};
@@ -110,7 +111,7 @@ fn format_report(report: &ShardReport) -> [String; 7] {
         format_optional(report.end.as_ref().map(|end| format!("{end:?}"))),
         format!("{ready_count}/{}", report.members.len()),
         format_optional(report.log_bytes.map(|bytes| format!("{:.1}", bytes as f64 / 1_048_576.0))),
-        format_optional(report.phase.map(|phase| format!("{phase:?}").to_lowercase())),
+        format_optional(report.phase.map(format_phase)),
         join_values(&Vec::from_iter(report.members.iter().map(format_member))),
     ]
 }

@@ -56,6 +56,7 @@ impl Route {
             | Self::ListLosses
             | Self::AcceptLosses
             | Self::Members(_)
+            | Self::Split(_)
             | Self::Cluster(
                 ClusterRoute::StartAudit | ClusterRoute::GetAudit | ClusterRoute::CancelAudit,
             ) => Access::Cluster,

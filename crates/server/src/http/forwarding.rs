@@ -22,13 +22,19 @@ use crate::runtime::queue_delay::check_queue_delay;
 use crate::sharding::router::{RemoteContent, RemoteResponse};
 use crate::sharding::transport::RemoteBody;
 
+/// How often a request is routed. Each repeat follows the discovery of a split.
+const MAX_ROUTING_COUNT: usize = 8;
+
 /// Where a request belongs if this replica's shard may not be able to answer it.
+#[derive(Clone, Copy)]
 pub(super) enum Destination<'a> {
     Assistant {
         name: &'a str,
         is_write: bool,
     },
     Shard(ShardId),
+    /// Any shard that has the plan for this parent, or would make it.
+    Split(ShardId),
     /// The body or the query has the assistants.
     WideRead(&'a ReadRoute, &'a Parameters),
 }
@@ -41,15 +47,35 @@ impl Api {
         route: &'a Route,
         parameters: &'a Parameters,
     ) -> Option<Destination<'a>> {
-        let view = self.shards.borrow_view();
+        let view = self.shards.borrow_current_view(&self.replica);
         let own = view.own_record();
         match (route, route.get_required_access()) {
             (_, Access::Assistant(role, name)) => (!own.range.contains(name))
                 .then_some(Destination::Assistant { name, is_write: role == Role::Write }),
             (Route::Read(route), _) => (!own.id.is_root() || parameters.range.is_some())
                 .then_some(Destination::WideRead(route, parameters)),
+            (Route::Split(id), _) => (!id.is_related_to(own.id)).then_some(Destination::Split(*id)),
             _ => parameters.shard.filter(|id| *id != own.id).map(Destination::Shard),
         }
+    }
+
+    /// Converts the `wrong_shard` of a read or write that an activation has overtaken. A caller that
+    /// routes directly gets the children, and any other a refusal that it can retry anywhere.
+    #[cold]
+    pub(super) fn report_split(&self, error: StoreError, head: &RequestHead) -> ApiResult {
+        let (path, query) = head.split_target();
+        if let Route::Members(_) = Route::parse(head.method.as_str(), path, query)? {
+            return Err(error);
+        }
+        if !headers::parse_direct(&head.headers)? {
+            let message =
+                format!("a split has overtaken the request, so repeat it: {}", error.message);
+            return Err(StoreError::new(ErrorCode::NoPeer, message));
+        }
+        let view = self.shards.borrow_current_view(&self.replica);
+        let parent_id = self.shards.own_shard_id().parent().unwrap_or_default();
+        let children = Vec::from_iter(view.map.find_related(parent_id));
+        Ok(render_wrong_shard(self, &self.identify_caller(&head.headers)?, &children))
     }
 }
 
@@ -68,6 +94,21 @@ impl RoutedRequest<'_, '_> {
         mut self,
         destination: Destination<'_>,
     ) -> ApiResult<Option<Response>> {
+        for _ in 1..MAX_ROUTING_COUNT {
+            match self.route_with_current_map(destination).await {
+                Err(error) if error.code == ErrorCode::WrongShard => {}
+                result => return result,
+            }
+        }
+        self.route_with_current_map(destination).await
+    }
+
+    /// Fails with `wrong_shard` if the map has gained a split meanwhile. Nothing is written then, and
+    /// the body can be read again.
+    async fn route_with_current_map(
+        &mut self,
+        destination: Destination<'_>,
+    ) -> ApiResult<Option<Response>> {
         let view = self.api.shards.load_view();
         let (shard, routing_name, is_write) = match destination {
             Destination::Assistant { name, is_write } => {
@@ -76,6 +117,7 @@ impl RoutedRequest<'_, '_> {
             Destination::WideRead(route, parameters) => {
                 return Box::pin(self.route_wide_read(route, parameters)).await;
             }
+            Destination::Split(id) => (&view.map.find_related(id)[0], "", true),
             Destination::Shard(id) => {
                 let build_error =
                     || StoreError::new(ErrorCode::NotFound, format!("there is no shard {id}"));
@@ -95,7 +137,7 @@ impl RoutedRequest<'_, '_> {
         if let Some(refusal) = self.start_forwarding(&[shard])? {
             return Ok(refusal);
         }
-        let bytes = self.body.receive_bytes().await?;
+        let bytes = self.body.peek_bytes().await?;
         let request = self.build_request(bytes);
         self.body.executor.mark_forwarded(is_write);
         let hash = hash_assistant(routing_name);

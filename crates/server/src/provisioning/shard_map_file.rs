@@ -73,6 +73,18 @@ pub fn read_shard_map(config: &ServerConfig) -> Result<ShardMap> {
     Ok(map)
 }
 
+/// Merges `records`, the descendants of a split shard, into the file of `config`, unless its
+/// running replica has done so.
+pub fn add_split_to_shard_map(config: &ServerConfig, records: &[ShardRecord]) -> Result<()> {
+    let map = read_shard_map(config)?;
+    let merged = map.merge_records(records)?;
+    if merged.shard_count() == map.shard_count() {
+        return Ok(());
+    }
+    write_shard_map(config, &merged)
+        .with_context(|| format!("cannot write {}", config.shard_map_file.display()))
+}
+
 /// Durably replaces the file of `config`.
 pub(crate) fn write_shard_map(config: &ServerConfig, map: &ShardMap) -> Result<()> {
     replace_file(&config.shard_map_file, &render_shard_map(config, map)?)

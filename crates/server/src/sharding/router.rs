@@ -17,6 +17,8 @@ use recallstore_replica::Replica;
 use smallvec::SmallVec;
 use tokio::time::{Instant, timeout};
 
+use super::ShardDirectory;
+use super::gossip::MapFetcher;
 use super::transport::{MemberConnection, OpenConnection, RemoteBody, ShardTransport};
 
 /// A refusal can take as long as a wait for a token, so a request ends with the first one that
@@ -72,18 +74,27 @@ pub(crate) enum Attempt {
 /// may have, every failure is `replication_timeout`, whose outcome is unknown.
 pub(crate) struct ShardRouter {
     pub transport: Arc<ShardTransport>,
+    shards: Arc<ShardDirectory>,
+    map_fetcher: MapFetcher,
     replica: Arc<Replica>,
     region: String,
 }
 
 impl ShardRouter {
-    pub fn new(transport: Arc<ShardTransport>, replica: Arc<Replica>, region: String) -> Self {
-        Self { transport, replica, region }
+    pub fn new(
+        transport: Arc<ShardTransport>,
+        shards: Arc<ShardDirectory>,
+        replica: Arc<Replica>,
+        region: String,
+    ) -> Self {
+        Self { transport, shards, map_fetcher: MapFetcher::default(), replica, region }
     }
 
     /// Returns the first answer of a member of `shard` that is neither 421 nor 503, or else the last
     /// 503. It tries the members in the order that a client of this region has for `assistant_hash`,
     /// so that both use the same cache, except that those which have stopped answering go last.
+    ///
+    /// It fails with `wrong_shard` if a 421 reveals that `shard` has been split.
     pub async fn send_to_shard(
         &self,
         shard: &ShardRecord,
@@ -108,6 +119,7 @@ impl ShardRouter {
                     match response.head.status {
                         StatusCode::SERVICE_UNAVAILABLE => refusal = Some(response),
                         StatusCode::MISDIRECTED_REQUEST => {
+                            Box::pin(self.check_not_split(shard, name)).await?;
                             cause = describe_failure(name, "it serves another range by now");
                         }
                         _ => return Ok(response),
@@ -119,6 +131,21 @@ impl ShardRouter {
             let message = format!("no member of shard {} took the request; {cause}", shard.id);
             StoreError::new(ErrorCode::NoPeer, message)
         })
+    }
+
+    /// Updates the map from the member `name`, and fails if `shard` is no longer in it.
+    async fn check_not_split(
+        &self,
+        shard: &ShardRecord,
+        name: ReplicaName,
+    ) -> Result<(), StoreError> {
+        let member = shard.members.iter().find(|member| member.name == name);
+        let member = member.expect("the request went to a member of the shard");
+        if self.map_fetcher.discover_split(&self.shards, &self.transport, member, shard.id).await {
+            let message = format!("shard {} has been split", shard.id);
+            return Err(StoreError::new(ErrorCode::WrongShard, message));
+        }
+        Ok(())
     }
 
     /// Fails if the outcome of a write is unknown, or if this process has just been paused.

@@ -1,17 +1,49 @@
-//! Describes the shard map to a caller.
+//! Describes the shard map to a caller, and starts splits.
 
-use recallstore_api::{ErrorResponse, ShardDescription, ShardsResponse};
-use recallstore_model::{ErrorCode, ShardRecord, StoreError};
+use recallstore_api::{
+    ErrorResponse, ShardDescription, ShardsResponse, SplitRequest, SplitResponse,
+};
+use recallstore_model::{ErrorCode, ShardId, ShardRecord, SplitPhase, StoreError};
+use recallstore_replica::SplitProposal;
 
 use crate::http::authentication::Caller;
+use crate::http::body::RequestBody;
 use crate::http::response::{render_error_response, render_small_json};
-use crate::http::{Api, Response};
+use crate::http::route::check_target;
+use crate::http::{Api, ApiResult, Response};
 
 pub(in crate::http) fn render_shards(api: &Api, caller: &Caller) -> Response {
     let view = api.shards.load_view();
     let visible = view.map.find_by_scope(caller.scope());
     let shards = visible.iter().map(|record| describe_shard(record, visible)).collect();
-    render_small_json(&ShardsResponse { shard_id: view.own_record().id, shards })
+    render_small_json(&ShardsResponse { shard_id: api.shards.own_shard_id(), shards })
+}
+
+/// Logs a proposal for the split of `parent_id`, unless a plan is in force. Returns that plan.
+pub(in crate::http) async fn split_shard(
+    api: &'static Api,
+    parent_id: ShardId,
+    body: &mut RequestBody,
+) -> ApiResult {
+    let SplitRequest { id, boundary, upper_members, allow_single_member_regions, dry_run } =
+        body.parse_json().await?;
+    check_target("id", &id, &parent_id)?;
+    let request = recallstore_model::SplitRequest {
+        boundary,
+        upper_members,
+        allows_single_member_regions: allow_single_member_regions,
+    };
+    let prepare_split = move || api.replica.prepare_split(parent_id, &request);
+    let SplitProposal { plan, write } = body.executor.run_job(prepare_split).await??;
+    if let Some(write) = write.filter(|_| !dry_run) {
+        body.executor.commit_write(write).await?;
+    }
+    // The phase is read first, because only a proposed plan can still be replaced.
+    let phase = api.replica.get_split_phase(parent_id).unwrap_or(SplitPhase::Proposed);
+    let state = api.replica.load_shard_state();
+    let plan = state.find_plan(parent_id).unwrap_or(&plan);
+    let (boundary, child_ids) = (plan.boundary.clone(), plan.to_children().map(|child| child.id));
+    Ok(render_small_json(&SplitResponse { parent_id, boundary, child_ids, phase }))
 }
 
 /// Renders `wrong_shard` with those of `owners` that the caller may see.

@@ -200,6 +200,12 @@ fn add_administration(document: &mut Document) {
         .with_summary("List the shards that overlap the key's scope, with their members")
         .with_response::<ShardsResponse>();
     document
+        .add_operation("POST", "/v1/shards/{shard_id}/split", "split_shard")
+        .with_summary("Divide a shard and its members between two children")
+        .with_request::<SplitRequest>()
+        .with_response::<SplitResponse>()
+        .with_errors(&[404, 412, 504]);
+    document
         .add_operation("POST", "/v1/audit", "run_audit")
         .with_summary("Check that the rows, the index and the log agree")
         .with_response::<AuditResponse>();

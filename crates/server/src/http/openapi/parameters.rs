@@ -80,6 +80,7 @@ pub(super) fn get_sample_value(name: &str) -> &str {
         "origin" => "r1-1.0",
         "key_id" => "000000000000000000000000",
         "file" => "index.html",
+        "shard_id" => "s",
         "backup_id" | "page_index" => "0",
         _ => name,
     }
@@ -103,6 +104,7 @@ fn describe_parameter(name: &str) -> (&'static str, Value) {
             ("From 0 to the backup's `page_count`, exclusive.", describe_integer(u64::MAX))
         }
         "name" => ("The name of the member.", build_reference("ReplicaName")),
+        "shard_id" => ("The shard to split.", build_reference("ShardId")),
         "shard" => {
             ("The shard to describe, instead of this replica's.", build_reference("ShardId"))
         }

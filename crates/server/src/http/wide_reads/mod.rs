@@ -51,6 +51,7 @@ impl RoutedRequest<'_, '_> {
             return Ok(Some(refusal));
         }
         self.body.executor.mark_forwarded(false);
+        let body = self.body.peeked.clone();
         let mut subrequests = Subrequests::new(self, &scope, &owners);
         let result = match route {
             ReadRoute::Search { .. } => pages::search_memories(&mut subrequests).await,
@@ -63,7 +64,9 @@ impl RoutedRequest<'_, '_> {
                 unreachable!("it names its assistant")
             }
         };
-        result.or_else(|failure| subrequests.render_failure(failure)).map(Some)
+        let result = result.or_else(|failure| subrequests.render_failure(failure));
+        self.body.peeked = body;
+        result.map(Some)
     }
 
     /// Refuses a subrequest unless this replica serves all of its `range`.

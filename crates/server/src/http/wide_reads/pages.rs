@@ -7,7 +7,7 @@ use recallstore_api::{
     SearchRequest,
 };
 use recallstore_model::limits::{MAX_LIST_LIMIT, MAX_PAGE_BYTES, check_range};
-use recallstore_model::{EmbeddingKind, ShardRecord};
+use recallstore_model::{EmbeddingKind, ErrorCode, ShardRecord, StoreError};
 use recallstore_replica::check_comparable;
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -117,7 +117,11 @@ pub(super) async fn list_assistants(
     let cursor = parameters.cursor.as_deref();
     let boundary = cursor
         .and_then(|cursor| CursorKind::AssistantsFromBoundary.decode_cursor::<String>(cursor).ok())
-        .filter(|boundary| shards.owners.iter().any(|owner| owner.range.start == *boundary));
+        .filter(|boundary| shards.owners.iter().any(|owner| owner.range.contains(boundary)));
+    if boundary.iter().any(|name| shards.owners.iter().all(|owner| owner.range.start != *name)) {
+        let message = "the cursor is from after a split, which this replica's map lacks";
+        return Err(StoreError::new(ErrorCode::CatchingUp, message).into());
+    }
     // A shard's cursor excludes its name, but a boundary can be an assistant. So the shards from a
     // boundary on get no cursor.
     let (start, shard_cursor) = match (boundary, cursor) {

@@ -3,6 +3,7 @@
 //! Gossip alone would take seconds, and whoever uses a key has no token that could wait for it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -41,7 +42,8 @@ impl Gossip {
 
     /// Returns `None` if there is no other shard.
     fn enqueue_key(&'static self, id: KeyId) -> Option<PendingShards> {
-        let view = Some(self.shards.load_view()).filter(|view| view.map.shard_count() > 1)?;
+        let view = Arc::clone(&self.shards.borrow_current_view(&self.replica));
+        let view = Some(view).filter(|view| view.map.shard_count() > 1)?;
         let queue = &mut *self.push_queue.lock();
         let (ids, pending) = queue.open_batch.get_or_insert_with(|| {
             let own_id = view.own_record().id;

@@ -1,6 +1,6 @@
 //! The calls of the gossip protocol, and their responses.
 
-use recallstore_model::ShardRecord;
+use recallstore_model::{ReplicaName, ShardId, ShardRecord};
 use recallstore_replica::{KeyCopy, KeySummary, VersionReport};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,10 @@ pub(super) enum Call {
     PullKeys(Vec<(u16, Vec<KeySummary>)>),
     /// The response is a `bool`: whether all members of the receiver's shard have logged them.
     PushKeys(Vec<KeyCopy>),
+    /// Has the digest of the caller's map. The response is a `Vec<ShardRecord>` if the maps differ.
+    FetchMap(u128),
+    /// The response is an `Option<ShardId>`: the other shard that has the name.
+    ReserveName(ReplicaName, ShardId),
 }
 
 /// All that two replicas send while they agree. Its size does not depend on the cluster's.

@@ -5,7 +5,9 @@
 //! what it lacks. So its cost does not depend on the number of shards.
 
 mod key_push;
+mod map_fetch;
 mod message;
+mod name_reservations;
 mod partners;
 mod responder;
 
@@ -26,8 +28,10 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use self::key_push::PushQueue;
+pub(crate) use self::map_fetch::MapFetcher;
 pub(crate) use self::message::CALL_NAME;
 use self::message::{Call, Comparison, Digests};
+use self::name_reservations::NameReservations;
 use self::partners::Partners;
 use super::ShardDirectory;
 use super::transport::ShardTransport;
@@ -52,6 +56,7 @@ pub(crate) struct Gossip {
     transport: Arc<ShardTransport>,
     region: String,
     push_queue: Mutex<PushQueue>,
+    name_reservations: Mutex<NameReservations>,
     /// Holds a permit if the replica may have key copies that its log lacks.
     unlogged_keys: Notify,
     next_warning_at: Mutex<Instant>,
@@ -64,16 +69,24 @@ impl Gossip {
         transport: Arc<ShardTransport>,
         region: String,
     ) -> Self {
-        let (push_queue, unlogged_keys) = Default::default();
+        let (push_queue, name_reservations, unlogged_keys) = Default::default();
         let next_warning_at = Instant::now().into();
-        Self { replica, shards, transport, region, push_queue, unlogged_keys, next_warning_at }
+        Self {
+            replica,
+            shards,
+            transport,
+            region,
+            push_queue,
+            name_reservations,
+            unlogged_keys,
+            next_warning_at,
+        }
     }
 
-    /// Never returns in a cluster with several shards, and otherwise returns at once.
+    /// Never returns. It does nothing while the cluster has one shard.
     pub async fn run_tasks(&'static self) {
-        if self.shards.borrow_view().map.shard_count() > 1 {
-            tokio::join!(self.run_rounds(), self.run_readiness_exchanges(), self.run_key_logger());
-        }
+        self.shards.wait_for_first_split().await;
+        tokio::join!(self.run_rounds(), self.run_readiness_exchanges(), self.run_key_logger());
     }
 
     async fn run_rounds(&'static self) {

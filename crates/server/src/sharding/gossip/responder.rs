@@ -32,6 +32,13 @@ impl Gossip {
                 encode_response(&Vec::from_iter(copies))
             }
             Call::PushKeys(copies) => encode_response(&self.accept_push(&copies).await?),
+            Call::FetchMap(digest) => {
+                let view = self.shards.borrow_current_view(&self.replica);
+                encode_response(&if view.map_digest == digest { &[] } else { view.map.records() })
+            }
+            Call::ReserveName(name, shard_id) => {
+                encode_response(&self.accept_reservation(name, shard_id))
+            }
         })
     }
 
