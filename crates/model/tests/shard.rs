@@ -144,3 +144,26 @@ fn records_merge_in_any_order_and_a_removal_is_final() {
     let other_shard = build_shards(&["m".to_owned()]).unwrap().remove(0);
     assert!(expected.merge_records(&[ShardRecord::new(other_shard, Vec::new())]).is_err());
 }
+
+#[test]
+fn descendants_replace_their_ancestor_in_any_order_of_maps() {
+    let build_records = |boundaries: &[&str]| {
+        let boundaries = boundaries.iter().map(ToString::to_string).collect_vec();
+        let shards = build_shards(&boundaries).unwrap().into_iter();
+        shards.map(|shard| ShardRecord::new(shard, Vec::new())).collect_vec()
+    };
+    let expected = build_records(&["f", "m", "t"]);
+    let upper_children = [build_records(&["m"])[..1].to_vec(), expected[2..].to_vec()].concat();
+    let versions =
+        [build_records(&[]), build_records(&["m"]), build_records(&["f", "m"]), upper_children];
+    for order in versions.iter().permutations(versions.len()) {
+        let first = ShardMap::new(order[0].clone()).unwrap();
+        let merged = order.iter().fold(first, |map, records| map.merge_records(records).unwrap());
+        assert_eq!(merged.records(), expected);
+    }
+    let map = ShardMap::new(build_records(&["m"])).unwrap();
+    for contradiction in [build_records(&["n"]), build_records(&["f", "n"]), expected[..1].to_vec()]
+    {
+        assert!(map.merge_records(&contradiction).is_err(), "{contradiction:?}");
+    }
+}

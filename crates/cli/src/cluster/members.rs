@@ -5,7 +5,9 @@ use std::fs;
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use recallstore_client::api::{MemberReceipt, MembersResponse, RemovalMode, ReplicaUrl};
+use recallstore_client::api::{
+    MemberReceipt, MembersResponse, RemovalMode, ReplicaUrl, ShardPhase,
+};
 use recallstore_client::{Client, Error};
 use recallstore_model::{Member, ReplicaName, ShardId, ShardMap, ShardRecord, merge_member_lists};
 use recallstore_server::{build_member, init_replica};
@@ -30,7 +32,7 @@ pub struct AddMemberArguments {
     /// Its port for clients; peers use the next one [default: after the members' highest]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..65_535))]
     port: Option<u16>,
-    /// The shard that it joins. Required if the cluster has several
+    /// The shard that it joins, which can be a child of an unfinished split. Required if there are several
     #[arg(long = "shard", value_name = "ID")]
     shard_id: Option<ShardId>,
     #[command(flatten)]
@@ -94,7 +96,10 @@ pub async fn run_add_member(arguments: AddMemberArguments) -> Result<()> {
         format!("there is no cluster in {}; pass the --dir of `cluster init`", root.display())
     })?;
     let map = cluster.shard_map();
-    let shard = select_shard(map, arguments.shard_id)?;
+    let shard = match find_splitting_parent(&arguments, map).await? {
+        Some(parent) => parent,
+        None => select_shard(map, arguments.shard_id)?,
+    };
     let template = cluster.iter_replicas(shard.id).next().with_context(|| {
         format!("{} has no directory of a member of shard {}", root.display(), shard.id)
     })?;
@@ -119,12 +124,17 @@ pub async fn run_add_member(arguments: AddMemberArguments) -> Result<()> {
     let existing = cluster.replicas.iter().find(|replica| replica.config.name == name);
     let directory = root.join(name.as_str());
     if let Some(id) = existing.map(|replica| replica.config.get_shard().id) {
-        ensure!(id == shard.id, "{} already exists, in shard {id}", directory.display());
+        ensure!(
+            id.is_related_to(shard.id),
+            "{} already exists, in shard {id}",
+            directory.display()
+        );
     }
     let existing = existing.map(|replica| replica.config.get_own_member()).transpose()?;
     let other_shards = map.records().iter().filter(|record| record.id != shard.id);
     let all_others = other_shards.flat_map(|record| &record.members).chain(&others);
-    let initial_shard_id = existing.map_or(shard.id, |member| member.initial_shard_id);
+    let initial_shard_id =
+        existing.map_or(arguments.shard_id.unwrap_or_default(), |member| member.initial_shard_id);
     let member = Member { initial_shard_id, ..choose_address(&arguments, existing, all_others)? };
     match existing {
         Some(existing) => ensure!(
@@ -188,6 +198,18 @@ pub async fn run_remove_member(arguments: RemoveMemberArguments) -> Result<()> {
         format!("Removed {name}. Stop its process, and delete its directory.")
     };
     print_receipt(&arguments, &receipt, &summary)
+}
+
+/// Returns the parent of `--shard`, if that has a split which `map` lacks.
+async fn find_splitting_parent<'a>(
+    arguments: &AddMemberArguments,
+    map: &'a ShardMap,
+) -> Result<Option<&'a ShardRecord>> {
+    let parent_id = arguments.shard_id.and_then(ShardId::parent);
+    let Some(parent) = parent_id.and_then(|id| map.find_by_id(id)) else { return Ok(None) };
+    let status = create_shard_client(&arguments.client, map, parent)?.get_status().await?;
+    Ok((status.shard_id != parent.id || status.shard_phase == ShardPhase::Proposed)
+        .then_some(parent))
 }
 
 /// Returns the shard `id`, or the only one if `id` is `None`.

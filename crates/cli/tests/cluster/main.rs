@@ -25,6 +25,7 @@ mod replication;
 mod retries;
 mod shard_gossip;
 mod shard_ownership;
+mod splits;
 mod support;
 mod timeouts;
 mod traces;

@@ -15,5 +15,6 @@ mod retries;
 mod shard_backups;
 mod shard_operations;
 mod shard_provisioning;
+mod shard_splits;
 mod support;
 mod transfer;
