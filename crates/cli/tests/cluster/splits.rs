@@ -65,7 +65,7 @@ fn fill_assistants(replica: &ReplicaProcess) -> String {
     ASSISTANTS.into_iter().fold(String::new(), |token, assistant| {
         let build_put = |index: usize| {
             let (text, metadata) =
-                (format!("tea of {assistant}"), json!({"is_even": index % 2 == 0}));
+                (format!("tea of {assistant}"), json!({"is_even": index.is_multiple_of(2)}));
             json!({"op": "put", "id": index.to_string(), "text": text, "metadata": metadata})
         };
         let request = replica.build_request("POST", &build_path(assistant, "batch"));

@@ -27,7 +27,7 @@ fn run_split(cluster: &Cluster, line: &str) -> CommandOutput {
 }
 
 fn list_ids(cluster: &Cluster, files: &Path) -> Vec<String> {
-    let lines = run_line(cluster, files, "export --all").expect_success();
+    let lines = run_line(cluster, files, "export").expect_success();
     let parse_id = |line: &str| line.parse::<Value>().unwrap()["id"].as_str().map(str::to_owned);
     lines.lines().filter_map(parse_id).collect()
 }
@@ -155,7 +155,7 @@ fn backups_deletions_and_purges_cross_a_split() {
     assert_converged(&[&source["r1-2"], upper], 1);
     drop(source);
 
-    let pair = || ClusterBuilder::new(BINARY).with_topology(1, 2).with_dimension(8);
+    let pair = || build_pair().with_dimension(8);
     for (builder, options) in [
         (pair(), "parent --deletions deletions"),
         (pair().with_shard_boundaries(&["m"]), "children"),
