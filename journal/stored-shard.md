@@ -22,7 +22,7 @@ The cost is two string comparisons for a read and four for a write.
 The last option has one more case to rule out than the third: a log that has lost both files, on a replica whose configuration says `s` although its shard has another id. The map catches that, because a replica whose map lacks its configured shard does not start.
 Files that exist but are unreadable never count as absent.
 
-For a split, `open_stored_shard` and `read_shard_map` must accept a stored id that is related to the configured one, and prefer the longer. Today they demand equality.
+A split made that case real, because the configuration can stay at `s`. [The split](shard-split.md#the-record-of-s) says how it is ruled out now.
 
 ## The map's file
 

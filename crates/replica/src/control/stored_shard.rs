@@ -99,3 +99,72 @@ fn remove_copies(volume: &Volume) -> StorageResult<()> {
 fn build_wrong_shard_error(found: &Shard, expected: &Shard) -> StorageError {
     StorageError::WrongShard { found: found.to_string(), expected: expected.to_string() }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use recallstore_model::{ClusterId, SplitPlan, SplitRecord, build_shards};
+    use recallstore_storage::MemoryDisk;
+
+    use super::*;
+
+    /// Returns `s`, `s0`, `s1` and `s00`.
+    fn build_related_shards() -> [Shard; 4] {
+        let list_shards = |boundaries: &[&str]| {
+            build_shards(&Vec::from_iter(boundaries.iter().map(|name| (*name).to_owned()))).unwrap()
+        };
+        let [lower, upper] = list_shards(&["m"]).try_into().unwrap();
+        [Shard::default(), lower, upper, list_shards(&["f", "m"]).remove(0)]
+    }
+
+    fn create_log(stored: &Shard) -> Volume {
+        let disk = Arc::new(MemoryDisk::default());
+        let volume = Volume { disk, cluster_id: ClusterId(1), restore_marker: 0 };
+        store_shard(&volume, stored).unwrap();
+        volume.disk.create_file(Directory::Log, "0-1.log").unwrap();
+        volume
+    }
+
+    #[test]
+    fn a_log_keeps_its_shard_under_any_related_configuration() {
+        let shards = build_related_shards();
+        for stored in &shards {
+            for configured in &shards {
+                let result = open_stored_shard(&create_log(stored), configured).ok().flatten();
+                let expected = Some(stored).filter(|_| stored.id.is_related_to(configured.id));
+                assert_eq!(result.as_ref(), expected, "{stored} with {configured}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_start_finishes_a_detach_that_wrote_one_copy() {
+        let [root, lower, _, lowest] = build_related_shards();
+        for (parent, child) in [(&root, &lower), (&lower, &lowest)] {
+            let volume = create_log(parent);
+            COPIES[0].write_value(&volume, child).unwrap();
+            assert_eq!(open_stored_shard(&volume, &root).unwrap().as_ref(), Some(child));
+            assert!(has_intact_record(&volume, child).unwrap());
+        }
+    }
+
+    #[test]
+    fn a_split_log_without_its_record_does_not_start_as_the_first_shard() {
+        let [root, lower, ..] = build_related_shards();
+        let volume = create_log(&lower);
+        remove_copies(&volume).unwrap();
+        assert_eq!(open_stored_shard(&volume, &root).unwrap(), None);
+        let plan = SplitPlan {
+            parent: root,
+            boundary: "m".to_owned(),
+            lower_members: Default::default(),
+            upper_members: Default::default(),
+            allows_single_member_regions: false,
+            restored_at_micros: None,
+        };
+        let plans = SplitPlans::new([&SplitRecord { plan, is_activation: true }], None);
+        assert!(matches!(record_unsplit_log(&volume, &plans), Err(StorageError::UnknownShard)));
+        assert!(!volume.has_log_marker(LogMarker::Unsplit).unwrap());
+    }
+}
