@@ -6,7 +6,6 @@ import itertools
 
 import pytest
 
-from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ApiClient, run_cluster
 
 MEMORY_IDS = [f"m{index}" for index in range(1000)]
@@ -88,7 +87,6 @@ async def test_large_import_commits_while_one_memory_is_patched(tmp_path):
         assert {each["id"]: each["text"] for each in page["memories"]} == expected
 
 
-@mark_known_issue("one commit plans only 2 MiB of changed memories again", is_deterministic=False)
 async def test_batch_with_many_updates_of_a_patched_memory_commits(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, writer = ApiClient(cluster), cluster.replicas[0]
@@ -96,5 +94,4 @@ async def test_batch_with_many_updates_of_a_patched_memory_commits(tmp_path):
         updates = [{"op": "update", "id": "m", "metadata_patch": {"tag": 1}}] * 1000
         async with patch_repeatedly(client, writer, "m"):
             response = await send_until_planned(client, writer, "batch", {"operations": updates})
-        with check_promise():
-            assert response.code == "ok"
+        assert response.code == "ok"

@@ -11,6 +11,8 @@ use recallstore_replication::{Call, Channel, Link, Message};
 pub enum Worker {
     /// Appends, syncs and publishes one group of writes.
     Commit,
+    /// Repeats the plans of writes that another write has outdated.
+    Plan,
     /// Reads the log for peers that are behind.
     Ship,
     /// Writes a full tail to runs.
@@ -32,8 +34,9 @@ pub enum Worker {
 }
 
 impl Worker {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Commit,
+        Self::Plan,
         Self::Ship,
         Self::Flush,
         Self::Merge,
@@ -57,6 +60,8 @@ impl Worker {
             | Self::Checkpoint => 1,
             // At least two, so that a long merge or read does not delay the short ones.
             Self::Ship | Self::Merge => core_count.clamp(2, 4),
+            // At most one of them has an expensive plan.
+            Self::Plan => 2,
             Self::Rebuild => (core_count / 2).clamp(1, 8),
         }
     }

@@ -186,32 +186,6 @@ impl FrameBuilder {
         write_entry(header, names, content, &sections, &mut self.bytes);
     }
 
-    /// Returns the offset of each entry, for `copy_entry`.
-    pub fn list_entry_offsets(&self) -> Vec<usize> {
-        let (mut offsets, mut offset) = (Vec::new(), 0);
-        while offset < self.bytes.len() {
-            offsets.push(offset);
-            offset += self.read_header(offset).entry_byte_count();
-        }
-        offsets
-    }
-
-    /// Appends the entry at `offset` in `source` without its dependencies.
-    pub fn copy_entry(&mut self, source: &Self, offset: usize) {
-        let header = source.read_header(offset);
-        let bytes = &source.bytes[offset..][..header.entry_byte_count()];
-        let dependencies = header.locate_field(Field::Dependencies);
-        self.last_entry_offset = self.bytes.len();
-        let header = Header { flags: FLAG_FORMAT_2, ..header };
-        self.bytes.extend_from_slice(bytemuck::bytes_of(&header));
-        self.bytes.extend_from_slice(&bytes[HEADER_BYTES..dependencies.start]);
-        self.bytes.extend_from_slice(&bytes[dependencies.end..]);
-    }
-
-    fn read_header(&self, offset: usize) -> Header {
-        bytemuck::pod_read_unaligned(&self.bytes[offset..][..HEADER_BYTES])
-    }
-
     /// Call at most once, after the last `push_entry`. It does nothing to an empty frame.
     pub fn push_dependencies(&mut self, dependencies: &Dependencies) {
         let count = dependencies.origin_count();

@@ -30,9 +30,9 @@ impl CommitPacer {
         self.next_commit_at = if is_behind { now } else { now + self.interval };
     }
 
-    /// Lets the next commit start at once.
-    pub fn skip_delay(&mut self) {
-        self.next_commit_at = Duration::ZERO;
+    /// Lets the next commit start at `time`, or earlier.
+    pub fn limit_delay(&mut self, time: Duration) {
+        self.next_commit_at = self.next_commit_at.min(time);
     }
 
     pub fn compute_delay(&self, now: Duration) -> Duration {
