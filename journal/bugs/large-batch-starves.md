@@ -6,4 +6,5 @@
 - **Fix:** The commit thread copies the entries of the unchanged ids, and plans only the others (`plan/reuse.rs`). Only that work counts against the 2 MiB. Small writes take the same path, so the simulator checks it.
 - **Open:** A write still starves if the changed ids alone need more than 2 MiB, as with 1,000 updates of one busy memory. Planning those on the commit thread stopped all commits for seconds, and holding the other writes back would also stop replication from their origins.
 - **Cost:** The commit thread can spend its 2 MiB on a plan that it then abandons.
-- **Test:** `tools/regressions/test_batch_contention.py`. Its last test is expected to fail.
+- **Later:** [Latches](../plan-latches.md) replaced the copying, and fixed the open case.
+- **Test:** `tools/regressions/test_batch_contention.py`.
