@@ -41,6 +41,12 @@ impl ReplicaClient {
         self.send_with_timeout(Request::for_status()).await
     }
 
+    /// Succeeds if the process serves HTTP, whether or not it is ready. It needs no valid key.
+    pub async fn check_health(&self) -> Result<(), Error> {
+        let request = Request::new(Method::GET, "/healthz".to_owned())?;
+        self.send_with_timeout::<OkResponse>(request).await.map(drop)
+    }
+
     /// Returns the members and the removals that this replica knows of.
     pub async fn list_members(&self) -> Result<MembersResponse, Error> {
         self.send_with_timeout(Request::new(Method::GET, MEMBERS_PATH.to_owned())?).await

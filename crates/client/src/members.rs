@@ -2,13 +2,16 @@
 
 use bytes::Bytes;
 use http::{Method, StatusCode};
-use recallstore_api::{Member, MemberReceipt, MembersResponse, RemovalMode, RemoveMemberRequest};
+use recallstore_api::{
+    AssistantsResponse, Member, MemberReceipt, MembersResponse, RemovalMode, RemoveMemberRequest,
+};
 use recallstore_model::ReplicaName;
 use serde::de::DeserializeOwned;
 
 use crate::call::dispatch_request;
 use crate::client::parse_body;
 use crate::request::Request;
+use crate::target::Target;
 use crate::{Client, Error, WriteOptions};
 
 pub(crate) const MEMBERS_PATH: &str = "/v1/cluster/members";
@@ -31,6 +34,23 @@ impl Client {
         let request = Request::new(Method::POST, format!("{MEMBERS_PATH}/{name}/remove"))?
             .with_body(&RemoveMemberRequest { name, mode })?;
         self.send_member_request(request.into_write(WriteOptions::default())?).await
+    }
+
+    /// Lists the first assistants from `start` up to `end`, for a key without a scope. Only members
+    /// of the shard of that range can answer.
+    pub async fn list_assistants_in_range(
+        &self,
+        start: &str,
+        end: Option<&str>,
+        limit: usize,
+    ) -> Result<AssistantsResponse, Error> {
+        let mut target = Target::new("/v1/assistants")
+            .with_parameter("limit", &limit.to_string())
+            .with_parameter("range_start", start);
+        if let Some(end) = end {
+            target = target.with_parameter("range_end", end);
+        }
+        self.send_member_request(Request::new(Method::GET, target.into())?).await
     }
 
     pub(crate) async fn send_member_request<T: DeserializeOwned>(

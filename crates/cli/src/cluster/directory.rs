@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
-use recallstore_model::{Member, ShardId, ShardMap};
+use recallstore_model::{Member, ReplicaName, ShardId, ShardMap};
 use recallstore_server::{ServerConfig, read_file, read_shard_map};
 
 use crate::output::join_values;
@@ -52,6 +52,14 @@ impl LocalCluster {
                 .unwrap_or(usize::MAX)
         });
         Ok(Some(Self { admin_key_path: directory.join("admin.key"), replicas, shard_map, members }))
+    }
+
+    /// Like `load`, for the commands that change the files of `directory`.
+    pub fn load_existing(directory: &Path) -> Result<Self> {
+        Self::load(directory)?.with_context(|| {
+            let directory = directory.display();
+            format!("there is no cluster in {directory}; pass the --dir of `cluster init`")
+        })
     }
 
     /// Returns the members of all shards.
@@ -144,6 +152,10 @@ fn list_members_in_order(map: &ShardMap) -> Vec<Member> {
         });
     }
     members
+}
+
+pub(super) fn locate_config(root: &Path, name: ReplicaName) -> PathBuf {
+    root.join(name.as_str()).join("replica.toml")
 }
 
 /// Quotes `path` for a command that the user pastes into a shell.

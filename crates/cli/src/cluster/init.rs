@@ -142,7 +142,9 @@ impl ClusterArguments {
     }
 }
 
-fn group_hosts_by_region(members: &[Member]) -> Vec<RegionHosts> {
+pub(super) fn group_hosts_by_region<'a>(
+    members: impl IntoIterator<Item = &'a Member>,
+) -> Vec<RegionHosts> {
     let mut regions = Vec::new();
     for member in members {
         let host = ReplicaUrl::parse(&member.url).map(|url| url.host().to_owned());

@@ -92,9 +92,7 @@ pub async fn run_list_members(arguments: ListMembersArguments) -> Result<()> {
 
 pub async fn run_add_member(arguments: AddMemberArguments) -> Result<()> {
     let (name, root) = (arguments.name, arguments.client.directory());
-    let cluster = LocalCluster::load(root)?.with_context(|| {
-        format!("there is no cluster in {}; pass the --dir of `cluster init`", root.display())
-    })?;
+    let cluster = LocalCluster::load_existing(root)?;
     let map = cluster.shard_map();
     let shard = match find_splitting_parent(&arguments, map).await? {
         Some(parent) => parent,

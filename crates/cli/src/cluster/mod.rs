@@ -1,14 +1,17 @@
 //! The `cluster` commands, and the directory that they share.
 
 mod directory;
+mod growth;
 mod init;
 mod input_files;
 mod member_files;
 mod members;
 mod process;
+mod supervisor;
 mod up;
 
 pub use directory::{DEFAULT_DIRECTORY, DIRECTORY_VARIABLE, LocalCluster, quote_path};
+pub use growth::{GrowArguments, run_grow};
 pub use init::{ClusterArguments, run_init};
 pub use member_files::record_split;
 pub use members::{

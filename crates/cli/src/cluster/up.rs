@@ -10,8 +10,10 @@ use recallstore_server::init_cluster;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
-use super::directory::quote_path;
+use super::directory::{LocalReplica, quote_path};
+use super::growth::PreparedNames;
 use super::process::ReplicaProcess;
+use super::supervisor::Supervisor;
 use super::{ClusterArguments, LocalCluster, read_file};
 use crate::output::{print_diagnostic, print_line, print_table};
 
@@ -25,19 +27,16 @@ pub async fn run_up(arguments: &ClusterArguments) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let (hangup, has_terminal) = (signal(SignalKind::hangup())?, is_attached_to_terminal());
     let cluster = load_or_create_cluster(arguments)?;
-    let mut processes = Vec::new();
+    let prepared = PreparedNames::load(&arguments.directory)?;
+    let mut supervisor = Supervisor::new(arguments.directory.clone());
     let result = tokio::select! {
         biased;
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
         () = wait_for_closed_terminal(hangup), if has_terminal => Ok(()),
-        result = supervise_replicas(&cluster, &mut processes) => result,
+        result = supervise_replicas(&cluster, &prepared, &mut supervisor) => result,
     };
-    processes.iter().for_each(ReplicaProcess::request_stop);
-    let deadline = Instant::now() + STOP_TIMEOUT;
-    for process in &mut processes {
-        process.wait_for_exit(deadline).await;
-    }
+    supervisor.stop_processes(Instant::now() + STOP_TIMEOUT).await;
     result
 }
 
@@ -63,50 +62,41 @@ fn load_or_create_cluster(arguments: &ClusterArguments) -> Result<LocalCluster> 
     LocalCluster::load(&arguments.directory)?.context("the new cluster directory is empty")
 }
 
-/// Returns only if a replica fails to start or all have exited.
+/// Returns only if a member fails to start or all replicas have exited.
 async fn supervise_replicas(
     cluster: &LocalCluster,
-    processes: &mut Vec<ReplicaProcess>,
+    prepared: &PreparedNames,
+    supervisor: &mut Supervisor,
 ) -> Result<()> {
-    for replica in &cluster.replicas {
-        let process = ReplicaProcess::spawn(replica);
-        let name = replica.config.name;
-        processes.push(process.with_context(|| format!("replica {name} failed to start"))?);
-    }
-    wait_until_ready(cluster, processes).await?;
-    print_summary(cluster, processes)?;
-    while !processes.is_empty() {
+    let mut replicas = Vec::from_iter(&cluster.replicas);
+    replicas.retain(|replica| !prepared.contains(replica.config.name));
+    supervisor.start_members(&replicas)?;
+    wait_until_ready(cluster, supervisor).await?;
+    print_summary(cluster, &replicas, supervisor.members())?;
+    while !supervisor.is_empty() {
         sleep(POLL_INTERVAL).await;
-        processes.retain_mut(|process| {
-            let Some(status) = process.poll_exit_status() else { return true };
-            print_diagnostic(&format!(
-                "replica {} exited ({status}); its output is in {}\n\
-                 To restart it: recallstore serve --config {}",
-                process.member.name,
-                process.log_path.display(),
-                quote_path(&process.config_path)
-            ));
-            false
-        });
+        supervisor.report_exits();
+        supervisor.start_prepared();
     }
     bail!("all replicas have exited")
 }
 
 /// Has no timeout, because recovery and catch-up take longer with more data.
-async fn wait_until_ready(cluster: &LocalCluster, processes: &mut [ReplicaProcess]) -> Result<()> {
+async fn wait_until_ready(cluster: &LocalCluster, supervisor: &mut Supervisor) -> Result<()> {
     let options = ClientOptions {
         ca_certificates_pem: Some(read_file(cluster.ca_certificate_file())?.into()),
         timeout: STATUS_TIMEOUT,
         ..ClientOptions::default()
     };
-    let urls = processes.iter().map(|process| &process.member.url);
+    let urls = supervisor.members().iter().map(|process| &process.member.url);
     let client = Client::new(urls, &cluster.read_admin_key()?, options)?;
     let mut last_report = Instant::now();
     for replica in client.list_replicas() {
         loop {
-            processes.iter_mut().try_for_each(check_running)?;
+            supervisor.check_members()?;
+            supervisor.start_prepared();
             let cause = match replica.get_status().await {
-                Ok(status) if is_fully_connected(&status, cluster) => break,
+                Ok(status) if is_fully_connected(&status, supervisor.members()) => break,
                 Ok(status) => status.refusal_cause.unwrap_or("a peer is not ready".to_owned()),
                 Err(error) => error.to_string(),
             };
@@ -121,20 +111,18 @@ async fn wait_until_ready(cluster: &LocalCluster, processes: &mut [ReplicaProces
 }
 
 /// A ready replica still refuses writes until it knows that a peer is ready.
-fn is_fully_connected(status: &StatusResponse, cluster: &LocalCluster) -> bool {
-    let is_local = |name| cluster.replicas.iter().any(|replica| replica.config.name == name);
+fn is_fully_connected(status: &StatusResponse, processes: &[ReplicaProcess]) -> bool {
+    let is_local = |name| processes.iter().any(|process| process.member.name == name);
     status.state == ReplicaState::Ready
         && status.peers.iter().all(|peer| peer.state == PeerState::Ready || !is_local(peer.name))
 }
 
-fn check_running(process: &mut ReplicaProcess) -> Result<()> {
-    let Some(status) = process.poll_exit_status() else { return Ok(()) };
-    let output = process.read_last_log_lines().unwrap_or_default();
-    bail!("replica {} failed to start ({status}):\n{output}", process.member.name)
-}
-
-fn print_summary(cluster: &LocalCluster, processes: &[ReplicaProcess]) -> Result<()> {
-    let rows = processes.iter().zip(&cluster.replicas).map(|(process, replica)| {
+fn print_summary(
+    cluster: &LocalCluster,
+    replicas: &[&LocalReplica],
+    processes: &[ReplicaProcess],
+) -> Result<()> {
+    let rows = processes.iter().zip(replicas).map(|(process, replica)| {
         [
             process.member.name.to_string(),
             process.member.url.clone(),

@@ -1,30 +1,44 @@
 use std::io::{BufRead, BufReader, Lines, PipeReader};
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
-use std::process::Child;
+use std::process::{Child, ExitStatus};
 
 use recallstore_testkit::{Cluster, ClusterBuilder, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::*;
 
-/// A running `cluster up`.
-struct Supervisor {
+/// A running `cluster up`, or another command that runs until something happens.
+pub struct Supervisor {
     child: Child,
     output: Lines<BufReader<PipeReader>>,
 }
 
 impl Supervisor {
-    fn start(directory: &Path) -> Self {
+    pub fn start(directory: &Path) -> Self {
+        Self::start_command(directory, &["cluster", "up"])
+    }
+
+    pub fn start_command(directory: &Path, arguments: &[&str]) -> Self {
         let (reader, writer) = std::io::pipe().unwrap();
-        let mut command = build_command(BINARY, directory, &["cluster", "up"]);
+        let mut command = build_command(BINARY, directory, arguments);
         let child = command.stdout(writer.try_clone().unwrap()).stderr(writer).spawn().unwrap();
         Self { child, output: BufReader::new(reader).lines() }
     }
 
-    fn wait_for_line(&mut self, prefix: &str) -> String {
+    pub fn wait_for_line(&mut self, prefix: &str) -> String {
         let mut lines = self.output.by_ref().map(Result::unwrap).inspect(|line| println!("{line}"));
-        lines.find(|line| line.starts_with(prefix)).expect("cluster up exited")
+        lines.find(|line| line.starts_with(prefix)).expect("the command exited")
+    }
+
+    pub fn wait_for_exit(mut self) -> ExitStatus {
+        self.output.by_ref().for_each(|line| println!("{}", line.unwrap()));
+        self.child.wait().unwrap()
+    }
+
+    pub fn stop(self) {
+        kill_process(Pid::from_child(&self.child), Signal::TERM).unwrap();
+        assert!(self.wait_for_exit().success());
     }
 }
 

@@ -116,6 +116,22 @@ fn check_data_directory(version: u32) {
 }
 
 #[test]
+fn a_cluster_of_the_last_release_grows() {
+    let fixture = locate_fixture(4);
+    let cluster = start_upgraded_pair(&fixture);
+    let run_line = |line: &str| run_command(cluster.directory(), &Vec::from_iter(line.split(' ')));
+    run_line("cluster grow --all --prepare").expect_success();
+    let new_replicas =
+        ["r1-2", "r2-2"].map(|name| build_pair().load_replica(&cluster, name).unwrap());
+    new_replicas.iter().for_each(|replica| replica.start());
+    run_line("cluster grow").expect_success();
+    let shard_ids =
+        [&cluster["r1-1"], &new_replicas[0]].map(|each| each.get_status()["shard_id"].take());
+    assert_eq!(shard_ids, ["s0", "s1"]);
+    check_answers(&cluster, &fixture);
+}
+
+#[test]
 fn the_backup_and_its_deletions_restore_to_the_same_answers() {
     for fixture in &FORMAT_VERSIONS.map(locate_fixture) {
         let cluster = restore_pair(fixture, "backup --deletions deletions --keys keep");

@@ -4,6 +4,7 @@ mod backup;
 mod cluster_up;
 mod credentials;
 mod fixture;
+mod growth;
 mod inspection;
 mod keys;
 mod keywords;
