@@ -1,17 +1,25 @@
 """Runs one generator, and reduces its output."""
 
 import collections
+import contextlib
 import gzip
 import json
 import math
 import os
 import subprocess
 import threading
+import time
 from pathlib import Path
 from typing import Any
 
 from tools.peak.connection import read_admin_key
 from tools.peak.plan import Member
+from tools.peak.sampler import (
+    SAMPLE_INTERVAL_SECONDS,
+    Sample,
+    read_cpu_seconds,
+    read_machine_seconds,
+)
 
 TIMELINE_KINDS = ("searches", "writes", "start_delays")
 # A latency is rounded up by at most 4.4%. One second is the bound of a bucket.
@@ -30,10 +38,12 @@ def run_generator(
     urls = ",".join(member.url for member in members)
     command = [str(binary), "generate", f"--url={urls}", f"--ca-cert={cluster}/ca.crt", *options]
     environment = {"RECALLSTORE_API_KEY": read_admin_key(cluster)}
-    report: dict[str, Any] = {}
+    usage_samples: list[Sample] = []
+    report: dict[str, Any] = {"usage": usage_samples}
     with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE) as process:
         assert process.stdout
         threading.Thread(target=kill_on_event, args=(process, stop_event), daemon=True).start()
+        threading.Thread(target=sample_usage, args=(process, usage_samples), daemon=True).start()
         for line in process.stdout:
             fields = json.loads(line)
             for kind in fields.keys() & TIMELINE_KINDS:
@@ -56,6 +66,23 @@ def run_generator(
 def kill_on_event(process: "subprocess.Popen[Any]", event: threading.Event) -> None:
     event.wait()
     process.kill()
+
+
+def sample_usage(process: "subprocess.Popen[bytes]", samples: list[Sample]) -> None:
+    """Appends the CPU seconds of `process` and of its whole machine, until `process` ends."""
+    with contextlib.suppress(OSError):
+        while process.returncode is None:
+            machine = read_machine_seconds()
+            busy = sum(machine.values()) - machine["idle"] - machine["iowait"] - machine["steal"]
+            own = read_cpu_seconds(Path("/proc") / str(process.pid))
+            sample = {
+                "time": time.time(),
+                "cpu_seconds": own,
+                "busy": busy,
+                "steal": machine["steal"],
+            }
+            samples.append({name: round(value, 2) for name, value in sample.items()})
+            time.sleep(SAMPLE_INTERVAL_SECONDS - time.time() % SAMPLE_INTERVAL_SECONDS)
 
 
 def save_report(output_file: Path, report: dict[str, Any]) -> None:

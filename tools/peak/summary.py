@@ -33,16 +33,18 @@ class Run:
         for path in directory.rglob(f"*{replica_report.SUFFIX}"):
             self.replicas[path.name.removesuffix(replica_report.SUFFIX)] = ReplicaReport.load(path)
 
-    def select_samples(self, report: ReplicaReport, window: range) -> list[Sample]:
+    def select_samples(self, samples: list[Sample], window: range) -> list[Sample]:
         """A sample follows its whole second by a fraction, so the last one may follow `window`."""
         start, end = self.start_time + window.start, self.start_time + window.stop + 0.5
-        return [sample for sample in report.samples if start <= sample["time"] <= end]
+        return [sample for sample in samples if start <= sample["time"] <= end]
 
     def sum_window(self, window: range, *kinds: str) -> Results:
         return sum_results(self.timelines[kind][second] for kind in kinds for second in window)
 
     def print_window(self, window: range, by_replica: bool) -> None:
-        replicas = {name: self.select_samples(each, window) for name, each in self.replicas.items()}
+        replicas = {
+            name: self.select_samples(each.samples, window) for name, each in self.replicas.items()
+        }
         rate = self.sum_window(window, "searches", "writes").success_count / len(window)
         cores = sum_rates([*replicas.values()])["cpu_seconds"]
         # In the steady state, most completed writes are the peer's, whose CPU is not sampled.
@@ -59,7 +61,9 @@ class Run:
         for start in range(0, self.duration_seconds, step_seconds):
             window = range(start, start + step_seconds)
             searches = [self.timelines["searches"][second] for second in window]
-            replicas = [self.select_samples(each, window) for each in self.replicas.values()]
+            replicas = [
+                self.select_samples(each.samples, window) for each in self.replicas.values()
+            ]
             print(start, format_replica_figures(replicas)[0], end="; searches ")
             print(format_caller_figures(searches))
 

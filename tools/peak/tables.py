@@ -97,8 +97,11 @@ class Tables:
         times = run.start_time + window.start, run.start_time + window.stop
         usages = [replica.measure_usage(*times) for replica in replicas]
         cores = [usage["computing"] / max(usage["seconds"], 1) for usage in usages]
-        samples = [run.select_samples(each.report, window) for each in replicas]
+        samples = [run.select_samples(each.report.samples, window) for each in replicas]
         rates = [sum_rates([each]) for each in samples]
+        generators = sum_rates(
+            [run.select_samples(each.get("usage", []), window) for each in run.generators]
+        )
         read_rate = sum(sum_values(each, "device_reads_total") for each in rates)
         copy_count = len(self._plan.members) / self._plan.count_shards()
         limit_us = MIN_REQUEST_US + MIN_COPY_US * copy_count + MIN_DEVICE_READ_US * read_rate / rate
@@ -130,6 +133,9 @@ class Tables:
             ),
             "The busiest replica": f"{replicas[busiest].member.name}: {answer_ratio:.1f} times the"
             f" answers; {explain_outlier(usages[busiest], usages)}",
+            "The generators' CPU per operation / with their machines' / stolen, µs": " / ".join(
+                f"{1e6 * generators[name] / rate:.0f}" for name in ("cpu_seconds", "busy", "steal")
+            ),
             **format_attempts(run.generators, window),
             **format_resources(samples, max(writes.success_count, 1) / len(window)),
         }
@@ -175,7 +181,8 @@ class Tables:
             start = int(phase.start_time - self._run.start_time) - SAMPLE_INTERVAL_SECONDS + 1
             window = range(start, int(end_time - self._run.start_time) + SAMPLE_INTERVAL_SECONDS)
             replicas = [
-                self._run.select_samples(each.report, window) for each, _ in phase.finish_times
+                self._run.select_samples(each.report.samples, window)
+                for each, _ in phase.finish_times
             ]
             write_rate = max(self._run.sum_window(window, "writes").success_count, 1) / len(window)
             columns[phase.name] = format_resources(replicas, write_rate)
