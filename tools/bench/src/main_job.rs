@@ -18,7 +18,7 @@ use crate::options::CommonOptions;
 use crate::recorder::Recorder;
 use crate::report::{RateReport, print_report, publish_report};
 use crate::statistics::summarize_series;
-use crate::threads::run_on_threads;
+use crate::threads::run_on_batching_threads;
 use crate::workload::{TrafficShape, compute_assistant_sizes};
 
 /// Lets the threads start before the first arrival.
@@ -227,7 +227,8 @@ pub fn send_traffic<T: Target>(
     schedule: &Schedule,
     is_extended: &Arc<AtomicBool>,
 ) -> Result<Vec<Measurements>> {
-    run_on_threads(target, common.thread_count(), |index, driver| {
+    let batch_interval = Duration::from_micros(common.batch_interval_us.into());
+    run_on_batching_threads(target, common.thread_count(), batch_interval, |index, driver| {
         run_schedule(Arc::clone(recorder), driver, index, schedule.clone(), Arc::clone(is_extended))
     })
 }

@@ -42,6 +42,10 @@ pub struct CommonOptions {
     /// Threads that send requests [default: a quarter of the cores]
     #[arg(long = "threads", value_name = "COUNT")]
     thread_count: Option<NonZero<usize>>,
+    /// How long an idle thread sleeps before it sends and receives again. Each latency includes
+    /// about this much
+    #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
+    pub batch_interval_us: u16,
     /// Print each result as one line of JSON
     #[arg(long)]
     pub json: bool,
