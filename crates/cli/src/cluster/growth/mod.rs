@@ -12,13 +12,17 @@ mod waiting;
 use std::cell::RefCell;
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use recallstore_client::ReplicaClient;
 use recallstore_client::api::{SplitRequest, SplitResponse};
 use recallstore_model::{ReplicaName, ShardId};
 use serde::Serialize;
 use serde_json::json;
+use tokio::time::timeout;
 
 pub(super) use self::plan_file::PreparedNames;
 use self::plan_file::{GrowingShard, GrowthPlan};
@@ -31,6 +35,7 @@ use crate::output::{print_diagnostic, print_json, print_line, print_table};
 
 /// Bounds the copying and the cleanups that compete with the cluster's traffic.
 const CONCURRENT_SHARD_COUNT: usize = 8;
+const GOSSIP_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 pub struct GrowArguments {
@@ -90,6 +95,7 @@ pub async fn run_grow(arguments: GrowArguments) -> Result<()> {
     splits.sort_by_key(|(index, _)| *index);
     GrowthPlan::delete(root)?;
     let splits = Vec::from_iter(splits.into_iter().map(|(_, split)| split));
+    wait_for_gossip(&arguments.client, &splits).await?;
     print_result(&arguments.client, &plan.into_inner(), &splits)
 }
 
@@ -116,6 +122,23 @@ async fn grow_shard(
             result => return result,
         }
     }
+}
+
+/// Lets the members of other shards learn of `splits`, so that the next command finds the children.
+/// A member that is down or cut off learns of them when it returns.
+async fn wait_for_gossip(arguments: &ClientArguments, splits: &[SplitResponse]) -> Result<()> {
+    let is_split = |id| splits.iter().any(|split| split.parent_id == id);
+    let wait_for_member = async |member: ReplicaClient| {
+        let mut wait = Wait::start();
+        while let Ok(response) = member.list_shards().await
+            && response.shards.iter().any(|shard| is_split(shard.id))
+        {
+            wait.pause_for(&format!("{} to list the new shards", member.url())).await;
+        }
+    };
+    let members = arguments.create_client()?.list_replicas();
+    _ = timeout(GOSSIP_TIMEOUT, join_all(members.into_iter().map(wait_for_member))).await;
+    Ok(())
 }
 
 /// Two commands would add two replicas of a region at once, and overwrite each other's edits.
