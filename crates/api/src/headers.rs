@@ -60,8 +60,7 @@ define_headers! {
     IfNoneMatch = 10, "if-none-match";
     /// Request: only clients of 0.1.0 send it, and a write with it is refused.
     NotAfter = 11, "recall-not-after";
-    /// Request between replicas: the entries that the sender of an arbitration holds.
-    PeerWatermark = 12, "peer-watermark";
+    Accept = 12, "accept";
     /// Request and response: identifies the request in the replica's log.
     RequestId = 13, "x-request-id";
     ContentType = 14, "content-type";
@@ -82,7 +81,6 @@ define_headers! {
     ContentSecurityPolicy = 25, "content-security-policy";
     ContentTypeOptions = 26, "x-content-type-options";
     ReferrerPolicy = 27, "referrer-policy";
-    Accept = 28, "accept";
 }
 
 impl Header {

@@ -17,6 +17,7 @@ use super::{Api, ApiResult};
 use crate::admission::fair_semaphore::FairPermit;
 use crate::admission::tenant::Tenant;
 use crate::runtime::connection_table::{ConnectionState, OpenRequest};
+use crate::runtime::poll_pacing::count_request;
 use crate::runtime::queue_delay::record_arrival;
 use crate::sharding::transport::ShardPeer;
 
@@ -50,6 +51,7 @@ impl Exchange {
             .as_ref()
             .map_or(Tenant::ANONYMOUS, |caller| Tenant::from_key_scope(caller.scope()));
         record_arrival(tenant);
+        count_request();
         let open_request = connection.start_request(tenant);
         let mut stream_permit =
             needs_stream.then(|| api.pools.streams.try_acquire(tenant, 1)).flatten();

@@ -171,10 +171,7 @@ pub(super) fn build_forwarded_request(
     observation: &Observation<'_>,
     body: Bytes,
 ) -> Request {
-    // A client must not be able to make its request look like an arbitration.
-    let is_forwarded = |header| {
-        !matches!(header, Header::PeerWatermark | Header::RequestId | Header::ContentLength)
-    };
+    let is_forwarded = |header| !matches!(header, Header::RequestId | Header::ContentLength);
     let mut headers = head.headers.select_headers(is_forwarded);
     observation.request_id().inspect(|id| headers.insert(Header::RequestId, id));
     headers.insert(Header::Direct, "true");
