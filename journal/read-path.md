@@ -8,7 +8,7 @@ The code was also hard to follow. Reads were methods of `Replica`, and `WouldBlo
 ## Structure
 
 - `ReadPath` has all reads. `ReadEnvironment` lists the eight calls that they need from the replica, so it is visible that none takes the commit's lock.
-- `RetryCause` replaces `WouldBlock`. `ReplicaCall` has one step for each cause, and `call_retries_total` counts them. With the data on tmpfs, 23% of the searches of a 15 s run were repeated after a disk read, 0.6% moved to a thread for long work, and one in 85,000 for a contended lock.
+- `RetryCause` replaces `WouldBlock`. `ReplicaCall` has one step for each cause, and `call_retries_total` counts them. In two short runs on tmpfs, about a fifth of the searches were repeated after a disk read, 0.5% moved to a thread for long work, and a single one for a contended lock.
 - The memory meter, the deferred reads and the cancellation are still thread-local. An explicit argument would replace `ExecutionMode` in 87 files, and a call that passed the wrong one would silently be unmetered. That was not tried.
 
 ## Method
