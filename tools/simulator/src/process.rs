@@ -35,6 +35,8 @@ pub struct Node {
     pub configured_shard: Shard,
     /// Its shard after all activations that any disk was given.
     pub shard: Shard,
+    /// The parent and the phase of the latest split. A restart that finds the same attracts no fault.
+    pub split_phase: Option<(ShardId, SplitPhase)>,
     pub was_added: bool,
     /// Whether its removal was requested, after which its disk counts as lost.
     pub is_departing: bool,
@@ -73,6 +75,7 @@ impl Node {
             configured_members: Vec::new(),
             configured_shard: Shard::default(),
             shard: Shard::default(),
+            split_phase: None,
             was_added: false,
             is_departing: false,
             is_retired: false,
@@ -131,8 +134,6 @@ pub struct Process {
     pub entry_to_probe: Option<EntryId>,
     /// The entries that arrived as skips, until a greater version has arrived too.
     pub skipped_winners: Vec<EntryId>,
-    /// The parent and the phase of the latest split, as last observed.
-    pub split_phase: Option<(ShardId, SplitPhase)>,
 }
 
 /// The events that fell due during a pause.
@@ -207,7 +208,6 @@ impl Simulation {
                     compaction_request: None,
                     entry_to_probe: None,
                     skipped_winners: Vec::new(),
-                    split_phase: None,
                 });
                 checkers::observe_start(self, node);
                 self.schedule_on_process(node, Duration::ZERO, move |this| this.run_tick(node));

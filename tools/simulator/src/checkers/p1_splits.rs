@@ -260,10 +260,12 @@ pub fn observe_phase(simulation: &mut Simulation, node: usize) {
     let stored_id = simulation.get_stored_shard(node).id;
     let mut parent_ids = std::iter::once(stored_id).chain(stored_id.parent());
     let phase = parent_ids.find_map(|id| Some((id, process.replica.get_split_phase(id)?)));
-    let Some((parent_id, new_phase)) = phase.filter(|_| phase != process.split_phase) else {
+    let Some((parent_id, new_phase)) =
+        phase.filter(|_| phase != simulation.nodes[node].split_phase)
+    else {
         return;
     };
-    simulation.get_process_mut(node).split_phase = phase;
+    simulation.nodes[node].split_phase = phase;
     let final_id = simulation.nodes[node].shard.id;
     let is_own = stored_id == final_id || stored_id.is_ancestor_of(final_id);
     require!("P1", is_own, "node {node} belongs to {final_id}, but stores {stored_id}");
