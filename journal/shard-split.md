@@ -38,6 +38,21 @@ The HTTP layer labelled a response's part with the shard that it read *after* th
 
 The handshake compares the stored shards, but a replica can detach between the handshake and the start of the link. That link would carry the cleanup's compacted ranges to a member that still replicates for the sibling. So every heartbeat has the stored id too. The simulator reaches this in about one seed of 40.
 
+## The reconnection after a detach
+
+Closing every link keeps the cleanup's ranges from a peer that has not detached, but leaves each child without links for 0.1 to 0.4 s. We first accepted `no_peer` for that time. It also broke C7: a write with an ETag asks the *linked* members for its lock, so two pairs that had reconnected first each had a winner.
+
+After an activation, a closed link to a ready member of the own child now counts like a silent one, until 2 s after its last message. Writes are admitted and wait for their second copy, and a lock waits for that member. The price is that a member which really crashes in this phase costs what a silent one does.
+
+Eight debug replicas on a loaded machine, with eight writers that never retry:
+
+| | Splits | ETags with two winners | Refused writes in each split | Slowest request |
+|---|---:|---:|---:|---:|
+| Before | 4 | 1 | 3 to 8 | 0.37 s |
+| After | 18 | 0 | 0 to 4 | 0.49 s |
+
+The remaining refusals are writes that were queued when the activation moved their assistant.
+
 ## The record of `s`
 
 After a split the configuration can still say `s`. A log that loses both copies of its shard file would then start as `s` and offer its compacted ranges to a wiped member of the sibling.

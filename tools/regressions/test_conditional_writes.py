@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 import itertools
 import uuid
 
@@ -37,36 +38,61 @@ async def write_backlog(cluster, replica):
         await ApiClient(cluster, "bulk").commit_batch(replica, puts)
 
 
+@contextlib.asynccontextmanager
+async def race_increments(cluster):
+    """Increments each counter through every replica, and checks that no ETag had two winners.
+
+    It yields a function that waits for further increments.
+    """
+    counters, winner_counts = await create_counters(cluster), collections.Counter()
+
+    async def increment_counter(client, replica):
+        while True:
+            memory = await client.send_once(replica, "GET", "memories/n")
+            if memory.code != "ok":
+                await asyncio.sleep(0.01)
+                continue
+            etag, text = memory.body["etag"], str(int(memory.body["text"]) + 1)
+            if (await send_update(client, replica, etag, text)).code == "ok":
+                winner_counts[etag] += 1
+
+    async def wait_for_progress():
+        target = len(winner_counts) + 2 * len(counters)
+        await cluster.wait_until("further increments", lambda: len(winner_counts) >= target)
+
+    async with asyncio.TaskGroup() as group:
+        pairs = itertools.product(counters, cluster.replicas)
+        tasks = [group.create_task(increment_counter(each, to)) for (each, _), to in pairs]
+        yield wait_for_progress
+        for task in tasks:
+            task.cancel()
+    assert {etag: count for etag, count in winner_counts.items() if count > 1} == {}
+
+
 async def test_each_etag_has_one_winner_while_members_are_killed_in_turn(tmp_path):
-    async with run_two_regions(tmp_path, region_delay_s=0.02) as cluster:
-        counters, winner_counts = await create_counters(cluster), collections.Counter()
+    async with (
+        run_two_regions(tmp_path, region_delay_s=0.02) as cluster,
+        race_increments(cluster) as wait_for_progress,
+    ):
+        for replica in cluster.replicas:
+            await wait_for_progress()
+            await replica.kill()
+            await wait_for_progress()
+            replica.start()
+            await cluster.wait_until_connected()
 
-        async def increment_counter(client, replica):
-            while True:
-                memory = await client.send_once(replica, "GET", "memories/n")
-                if memory.code != "ok":
-                    await asyncio.sleep(0.01)
-                    continue
-                etag, text = memory.body["etag"], str(int(memory.body["text"]) + 1)
-                if (await send_update(client, replica, etag, text)).code == "ok":
-                    winner_counts[etag] += 1
 
-        async def wait_for_progress():
-            target = len(winner_counts) + 2 * len(counters)
-            await cluster.wait_until("further increments", lambda: len(winner_counts) >= target)
-
-        async with asyncio.TaskGroup() as group:
-            pairs = itertools.product(counters, cluster.replicas)
-            tasks = [group.create_task(increment_counter(each, to)) for (each, _), to in pairs]
-            for replica in cluster.replicas:
-                await wait_for_progress()
-                await replica.kill()
-                await wait_for_progress()
-                replica.start()
-                await cluster.wait_until_connected()
-            for task in tasks:
-                task.cancel()
-        assert {etag: count for etag, count in winner_counts.items() if count > 1} == {}
+async def test_each_etag_has_one_winner_while_a_split_reconnects_the_members(tmp_path):
+    """The links within a region return before those between the regions."""
+    options = {"region_count": 2, "replicas_per_region": 4, "region_delay_s": 0.05}
+    async with (
+        run_cluster(tmp_path, **options) as cluster,
+        race_increments(cluster) as wait_for_progress,
+    ):
+        await wait_for_progress()
+        arguments = ["shard", "split", "s", "--at", ASSISTANTS[4], "--wait"]
+        await cluster.run_until_success(cluster.replicas[0], *arguments)
+        await wait_for_progress()
 
 
 async def test_etag_that_was_used_in_a_partition_fails_before_the_backlog_arrives(tmp_path):

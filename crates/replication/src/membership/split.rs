@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::removal::holds_all;
 use super::{AdmissionError, MemberHello};
-use crate::{ReplicaState, Replicator};
+use crate::peer::{Peer, find_peer};
+use crate::{Durability, Link, ReplicaState, Replicator};
 
 /// The plan in force for the stored shard of a heartbeat's sender.
 ///
@@ -179,6 +180,37 @@ impl Replicator {
             .map(|peer| peer.member.name)
             .chain((!is_ready).then_some(self.origin.replica))
             .collect()
+    }
+
+    /// Returns a member of the served shard whose link a detach has closed, and which should link
+    /// again in a moment. A request that needs the answers of all reachable members waits for it.
+    pub fn find_reconnecting_peer(&self) -> Option<ReplicaName> {
+        self.iter_reconnecting_peers().next().map(|peer| peer.member.name)
+    }
+
+    /// Whether a reconnecting peer can confirm a write, which then waits instead of being refused.
+    pub(crate) fn has_reconnecting_second_copy(&self, durability: Durability) -> bool {
+        (self.iter_reconnecting_peers())
+            .any(|peer| durability == Durability::Replica || !peer.is_same_region)
+    }
+
+    /// Call before `link` is removed. After an activation, either side may have closed it to detach.
+    /// So a ready peer counts as reachable for as long as it would if the link were only silent.
+    pub(crate) fn expect_reconnection(&mut self, link: Link) {
+        let split = &self.membership.split;
+        if split.served_id != split.stored_shard.id
+            && let Some(peer) = find_peer(&mut self.peers, link)
+            && let Some(connection) = peer.connection.as_ref().filter(|_| peer.is_ready_in_shard())
+        {
+            peer.reconnection_deadline = connection.last_received_at + self.settings.peer_timeout;
+        }
+    }
+
+    fn iter_reconnecting_peers(&self) -> impl Iterator<Item = &Peer> {
+        let now = self.clock.get_monotonic_time();
+        self.peers
+            .iter()
+            .filter(move |peer| now < peer.reconnection_deadline && !peer.is_connected())
     }
 
     /// Returns the shard that the splits which this replica has finished give `receiver`.

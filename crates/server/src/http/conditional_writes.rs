@@ -126,6 +126,10 @@ impl Api {
                 return Round::Pending(link.peer);
             }
         }
+        if let Some(name) = self.replica.find_reconnecting_peer() {
+            sleep(RETRY_INTERVAL).await;
+            return Round::Pending(name);
+        }
         // A member that links from now on meets a held lock, and one that linked before is asked.
         lock.set_held(true);
         let Some(link) = self.replica.list_links().into_iter().find(|link| !links.contains(link))

@@ -173,6 +173,19 @@ fn a_cut_off_region_takes_writes_in_every_phase_also_after_a_restart() {
     }
 }
 
+#[test]
+fn writes_wait_for_the_links_that_a_detach_closes() {
+    let mut cluster = start_cluster(&[2, 2, 2, 2]);
+    let request = SplitRequest { allows_single_member_regions: true, ..build_request("m") };
+    cluster.send_split_request(0, ShardId::ROOT, &request);
+    run_until_phase(&mut cluster, 0, SplitPhase::Detached);
+    assert!(cluster.get_replica(0).list_links().is_empty());
+    assert!(cluster.get_replica(0).find_reconnecting_peer().is_some());
+    put_text(&mut cluster, 0, LOWER, "written without a link").unwrap();
+    cluster.check_recovery();
+    assert_eq!(cluster.get_replica(0).find_reconnecting_peer(), None);
+}
+
 /// Returns a cluster in which the crash of node 3 keeps the others in the phase `activated`.
 fn start_activated_cluster() -> Simulation {
     let mut cluster = start_cluster(&[6]);
