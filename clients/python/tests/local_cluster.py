@@ -1,6 +1,7 @@
 """A real cluster under `recallstore cluster up`."""
 
 import contextlib
+import json
 import os
 import re
 import subprocess
@@ -28,6 +29,17 @@ class LocalCluster:
         """Runs the CLI against `urls`, by default those of the replicas, and returns its output."""
         environment = self.build_environment(urls or self.urls.values())
         return subprocess.check_output([BINARY, *arguments], env=environment, text=True)
+
+    def split_shard(self, shard_id, boundary):
+        """Returns the plan once the split is complete."""
+        options = [f"--dir={self.directory}", f"--at={boundary}", "--wait", "--json"]
+        command = [BINARY, "shard", "split", shard_id, *options]
+        # The members of a loaded machine can be briefly unreachable, which refuses a split.
+        while True:
+            result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+            if "are unreachable or not ready" not in result.stderr:
+                assert result.returncode == 0, result.stderr
+                return json.loads(result.stdout)
 
     def build_environment(self, urls):
         return {"RECALLSTORE_URL": ",".join(urls), "RECALLSTORE_API_KEY": self.read_key().strip()}

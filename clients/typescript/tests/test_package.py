@@ -20,11 +20,11 @@ ROOT = PACKAGE.parents[1]
 
 
 @contextlib.contextmanager
-def start_environment(directory):
+def start_environment(directory, replicas_per_region=3, boundaries=("m",)):
     """Yields the environment variables of a new cluster behind nginx."""
     with (
         start_cluster(
-            directory / "cluster", replicas_per_region=3, dimension=384, boundaries=["m"]
+            directory / "cluster", 1, replicas_per_region, dimension=384, boundaries=boundaries
         ) as cluster,
         start_balancer(directory, cluster.urls.values(), "/memory/") as balancer_url,
     ):
@@ -60,6 +60,11 @@ def test_client(name, environment):
 def test_client_with_failing_replicas(tmp_path):
     with start_environment(tmp_path) as environment:
         run_node_tests("faults", environment)
+
+
+def test_client_during_a_split(tmp_path):
+    with start_environment(tmp_path, replicas_per_region=4, boundaries=()) as environment:
+        run_node_tests("splits", environment)
 
 
 def test_packed_package_runs_the_documented_example(environment, tmp_path):

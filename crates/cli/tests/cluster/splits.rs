@@ -1,6 +1,7 @@
 //! P1 and P2 across online splits: no answer, receipt, cursor or token changes its meaning.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -438,4 +439,29 @@ fn two_shards_never_both_add_one_name() {
     for refusal in refusals {
         assert_error(refusal, 400, "invalid_request", "a name is never reused");
     }
+}
+
+/// By the time `r1-3` asks for a copy, its only peer has removed the entry too.
+#[test]
+fn a_corrupt_entry_of_the_other_child_neither_blocks_the_cleanup_nor_counts_as_lost() {
+    let cluster = start_parent();
+    fill_assistants(&cluster["r1-1"]);
+    cluster.wait_until_converged();
+    let replica = &cluster["r1-3"];
+    replica.send_empty("POST /v1/compact").expect_ok();
+    wait_until("the rows are flushed", || replica.get_status()["compaction"].is_null());
+    let mut corrupt_count = 0;
+    for entry in std::fs::read_dir(replica.directory.join("data/log")).unwrap().flatten() {
+        let bytes = std::fs::read(entry.path()).unwrap_or_default();
+        if let Some(offset) = bytes.windows(10).position(|window| window == b"tea of zoe") {
+            let file = std::fs::File::options().write(true).open(entry.path()).unwrap();
+            file.write_all_at(b"corrupt", offset as u64).unwrap();
+            corrupt_count += 1;
+        }
+    }
+    assert_eq!(corrupt_count, 1);
+    split_root(&cluster);
+    let (status, audit) = (replica.get_status(), replica.send_empty("POST /v1/audit").expect_ok());
+    assert_eq!([&status["counters"]["damage_found_count"], &status["lost_entry_count"]], [1, 0]);
+    assert_eq!((&audit["ok"], &audit["row_count"]), (&json!(true), &json!(8)), "{audit}");
 }

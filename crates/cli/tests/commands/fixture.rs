@@ -4,10 +4,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use recallstore_model::{DISK_FORMAT_VERSION, Entries};
-use recallstore_testkit::Cluster;
+use recallstore_testkit::{Cluster, ClusterBuilder};
 use serde_json::Value;
 
 use crate::backup::restore_pair;
+use crate::shard_splits::run_split;
 use crate::support::*;
 
 const FORMAT_VERSIONS: [u32; 4] = [1, 2, 3, 4];
@@ -66,7 +67,11 @@ fn check_answers_after_purge(cluster: &Cluster, fixture: &Path) {
 
 /// Starts `r1-1` with the data directory of `fixture`, and `r2-1` with an empty one.
 fn start_upgraded_pair(fixture: &Path) -> Cluster {
-    let cluster = build_pair().with_dimension(16).create_stopped().unwrap();
+    start_upgraded_cluster(build_pair(), fixture)
+}
+
+fn start_upgraded_cluster(builder: ClusterBuilder, fixture: &Path) -> Cluster {
+    let cluster = builder.with_dimension(16).create_stopped().unwrap();
     let cluster_id = read_text(fixture, "cluster-id");
     for replica in cluster.replicas() {
         replica.edit_config(|config| config["cluster_id"] = cluster_id.trim().into());
@@ -88,6 +93,17 @@ fn start_upgraded_pair(fixture: &Path) -> Cluster {
 #[test]
 fn the_data_directory_opens_without_a_repair_and_fills_an_empty_peer() {
     FORMAT_VERSIONS.into_iter().for_each(check_data_directory);
+}
+
+#[test]
+fn the_data_of_the_oldest_and_the_latest_release_splits() {
+    for fixture in [1, 4].map(locate_fixture) {
+        let cluster = start_upgraded_cluster(build_pair().with_topology(2, 2), &fixture);
+        let line = "shard split s --at b --allow-single-member-regions --wait";
+        run_split(&cluster, line).expect_success();
+        check_answers(&cluster, &fixture);
+        run_command(cluster.directory(), &["audit"]).expect_success();
+    }
 }
 
 fn check_data_directory(version: u32) {

@@ -15,7 +15,7 @@ fn configure_parent() -> ClusterBuilder {
 }
 
 /// The members of a loaded machine can be briefly unreachable, which refuses a split.
-fn run_split(cluster: &Cluster, line: &str) -> CommandOutput {
+pub fn run_split(cluster: &Cluster, line: &str) -> CommandOutput {
     let mut output = None;
     wait_until("all members are ready for the split", || {
         !output
@@ -101,7 +101,7 @@ fn a_member_joins_a_child_whose_split_the_files_lack() {
 
 #[test]
 fn backups_deletions_and_purges_cross_a_split() {
-    // The slow cleanup lets the commands after the split see the other child's entries.
+    // The limit keeps the cleanup pending during the commands that follow the activation.
     let source = configure_parent().with_tuning("compaction_bytes_per_second", 20_000);
     let (source, files) = (source.start().unwrap(), tempfile::tempdir().unwrap());
     let run = |line: &str| run_line(&source, files.path(), line);
