@@ -125,3 +125,12 @@ pub struct AuditResponse {
 pub struct OkResponse {
     pub ok: bool,
 }
+
+impl StatusResponse {
+    /// Returns the shard whose data the replica replicates: the parent until a split has detached it.
+    pub fn get_stored_shard_id(&self) -> ShardId {
+        let parent_id =
+            self.shard_id.parent().filter(|_| self.shard_phase == ShardPhase::Activated);
+        parent_id.unwrap_or(self.shard_id)
+    }
+}

@@ -2,8 +2,10 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
-use recallstore_testkit::{Cluster, ClusterBuilder, wait_until};
+use recallstore_testkit::{Cluster, ClusterBuilder, ReplicaProcess, wait_until};
 use serde_json::{Value, json};
 
 use crate::backup::{restore_cluster, run_line};
@@ -30,6 +32,13 @@ fn list_ids(cluster: &Cluster, files: &Path) -> Vec<String> {
     let lines = run_line(cluster, files, "export").expect_success();
     let parse_id = |line: &str| line.parse::<Value>().unwrap()["id"].as_str().map(str::to_owned);
     lines.lines().filter_map(parse_id).collect()
+}
+
+fn count_secrets(replica: &ReplicaProcess) -> usize {
+    let entries = fs::read_dir(replica.directory.join("data/log")).unwrap().flatten();
+    let bytes =
+        Vec::from_iter(entries.flat_map(|entry| fs::read(entry.path()).unwrap_or_default()));
+    String::from_utf8_lossy(&bytes).matches("secret").count()
 }
 
 #[test]
@@ -128,19 +137,10 @@ fn backups_deletions_and_purges_cross_a_split() {
     assert_eq!(run(export).expect_json()["deletion_count"], 4);
     assert_eq!(fs::read_dir(files.path().join("deletions")).unwrap().count(), 2);
 
-    run("shard split s --wait").expect_success();
+    // It also waits for the cleanup, without which a replica keeps the other child's content.
     run("compact --wait").expect_success();
-    for replica in source.replicas() {
-        let paths = fs::read_dir(replica.directory.join("data/log")).unwrap().flatten();
-        let bytes =
-            Vec::from_iter(paths.flat_map(|entry| fs::read(entry.path()).unwrap_or_default()));
-        assert_eq!(
-            String::from_utf8_lossy(&bytes).matches("secret-").count(),
-            1,
-            "{}",
-            replica.name
-        );
-    }
+    source.replicas().iter().for_each(|replica| assert_eq!(count_secrets(replica), 1));
+    run("shard split s --wait").expect_success();
     let upper = &source["r1-4"];
     upper.kill();
     upper.wipe_data();
@@ -165,4 +165,30 @@ fn backups_deletions_and_purges_cross_a_split() {
         assert_eq!(list_ids(&restored, files.path()), ["ada-kept", "zoe-kept"], "{options}");
         run_line(&restored, files.path(), "audit").expect_success();
     }
+}
+
+#[test]
+fn a_purge_that_a_detach_interrupts_covers_both_children() {
+    let cluster = configure_parent().with_topology(2, 2).with_proxies().start().unwrap();
+    let run = |line: &str| run_line(&cluster, cluster.directory(), line);
+    for assistant in ["ada", "zoe"] {
+        run(&format!("add {assistant} secret --id m")).expect_success();
+        run(&format!("delete {assistant} m")).expect_success();
+    }
+    // The delay stretches the phases, so the purge starts with the members of the parent.
+    cluster.set_delay("r1", "r2", Duration::from_millis(150));
+    run_split(&cluster, "shard split s --at m --allow-single-member-regions").expect_success();
+    let is_finished = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        // The other child never receives the last of these writes.
+        scope.spawn(|| {
+            while !is_finished.load(Ordering::Relaxed) {
+                run("add zoe text");
+            }
+        });
+        let output = run("compact --wait --wait-timeout 60 --json");
+        is_finished.store(true, Ordering::Relaxed);
+        assert_eq!(output.expect_json().as_array().unwrap().len(), 4);
+    });
+    cluster.replicas().iter().for_each(|replica| assert_eq!(count_secrets(replica), 0));
 }
