@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
-use recallstore_model::{Member, ReplicaName, ShardId, ShardMap};
+use recallstore_model::{Member, ReplicaName, ShardId, ShardMap, ShardRecord};
 use recallstore_server::{ServerConfig, read_file, read_shard_map};
 
 use crate::output::join_values;
@@ -130,6 +130,24 @@ fn build_shard_map(replicas: &[LocalReplica]) -> Result<Option<ShardMap>> {
             && let Ok(newer) = read_shard_map(config)
         {
             map = map.merge_records(newer.records())?;
+        }
+    }
+    // Until a split is recorded, an addition to a child is in these files before it is in the map.
+    for LocalReplica { config, .. } in replicas {
+        if let children @ [lower, _, ..] = map.find_related(config.get_shard().id) {
+            let unmapped =
+                config.members.iter().filter(|each| map.find_member(each.name).is_none());
+            let build_addition = |member: &Member| {
+                let is_own = |child: &&ShardRecord| child.id.is_related_to(member.initial_shard_id);
+                let child = children.iter().find(is_own).unwrap_or(lower);
+                ShardRecord::new(child.to_shard(), vec![member.clone()])
+            };
+            let is_removed = |name| children.iter().any(|child| child.removed.contains(name));
+            let additions =
+                Vec::from_iter(unmapped.filter(|each| !is_removed(&each.name)).map(build_addition));
+            if !additions.is_empty() {
+                map = map.merge_records(&additions)?;
+            }
         }
     }
     let mut records = map.records().to_vec();
