@@ -31,6 +31,9 @@ pub struct ErrorDetail {
     /// With `token_part_required`: the shards whose token parts the request must send.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub shard_ids: Vec<ShardId>,
+    /// The response's `X-Request-Id`, which the client fills in.
+    #[serde(skip)]
+    pub request_id: Option<Box<str>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -52,6 +55,7 @@ impl From<StoreError> for ErrorDetail {
             retryable: code.is_retryable(),
             timestamp,
             shard_ids: shard_ids.into(),
+            request_id: None,
         }
     }
 }

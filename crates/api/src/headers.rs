@@ -271,6 +271,12 @@ fn iter_fields(mut encoded: &[u8]) -> impl Iterator<Item = (Header, &[u8])> {
     })
 }
 
+/// Whether a replica accepts `id` from a client, which it does if that is safe to write to a log.
+pub fn is_valid_request_id(id: &[u8]) -> bool {
+    (1..=128).contains(&id.len())
+        && id.iter().all(|byte| byte.is_ascii_alphanumeric() || b"-_.:".contains(byte))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -69,7 +69,8 @@ pub(crate) struct FailedAttempt {
 }
 
 impl FailedAttempt {
-    pub fn from_response(response_headers: &Headers, error: ErrorDetail) -> Self {
+    pub fn from_response(response_headers: &Headers, mut error: ErrorDetail) -> Self {
+        error.request_id = response_headers.get_text(Header::RequestId).map(Into::into);
         let is_forwarded = response_headers.contains(Header::Forwarded);
         Self { failure: Failure::Response(error), is_forwarded }
     }

@@ -39,6 +39,17 @@ impl Error {
         }
     }
 
+    /// Names the failed attempt in its replica's log. It is `None` if no replica answered.
+    pub fn request_id(&self) -> Option<&str> {
+        match self {
+            Self::Refused(detail)
+            | Self::Unknown(UnknownOutcome { cause: Failure::Response(detail), .. }) => {
+                detail.request_id.as_deref()
+            }
+            _ => None,
+        }
+    }
+
     /// Whether nothing was written, and the same request can succeed later.
     pub fn is_retryable(&self) -> bool {
         matches!(self, Self::Unavailable(_) | Self::Refused(ErrorDetail { retryable: true, .. }))

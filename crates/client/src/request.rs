@@ -71,6 +71,8 @@ pub(crate) struct Request {
     /// Whether the key's time must come from a `Recall-Time` that was requested during the call.
     pub requires_new_time_sample: bool,
     pub write_set: WriteSet,
+    /// Without it, each replica generates an id.
+    pub request_id: Option<HeaderValue>,
     durability: Option<HeaderValue>,
     if_match: Option<HeaderValue>,
 }
@@ -94,6 +96,7 @@ impl Request {
             requires_time: false,
             requires_new_time_sample: false,
             write_set: WriteSet::default(),
+            request_id: None,
             durability: None,
             if_match: None,
         })
@@ -170,6 +173,7 @@ impl Request {
             session_token: self.session_token.clone(),
             attempts: (self.attempts.as_ref()).map(|attempts| attempts.lock().to_repeat().into()),
             write_set: self.write_set.clone(),
+            request_id: self.request_id.clone(),
             // A cut-off region could not confirm a copy in another region.
             durability: None,
             if_match: self.if_match.clone(),
@@ -242,6 +246,7 @@ impl Request {
         headers.insert(Header::Authorization, authorization);
         self.if_match.as_ref().inspect(|value| headers.insert(Header::IfMatch, value));
         self.durability.as_ref().inspect(|value| headers.insert(Header::Durability, value));
+        self.request_id.as_ref().inspect(|value| headers.insert(Header::RequestId, value));
         if let Some(attempt) = attempt {
             headers.insert(Header::IdempotencyKey, &attempt.key);
             attempt.key_time.inspect(|time| headers.insert_integer(Header::KeyTime, time.0));

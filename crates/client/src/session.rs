@@ -1,7 +1,8 @@
 //! The typed operations on memories.
 
 use bytes::Bytes;
-use http::{Method, StatusCode};
+use http::{HeaderValue, Method, StatusCode};
+use recallstore_api::headers::is_valid_request_id;
 use recallstore_api::{
     AssistantSelection, AssistantsResponse, BatchOperation, BatchOperationKind, BatchRequest,
     BatchResponse, ConflictsResponse, CountRequest, CountResponse, DeleteMatchingRequest,
@@ -32,11 +33,24 @@ pub struct Session {
     client: Client,
     token: SessionToken,
     key_timestamp: LatestKeyTimestamp,
+    request_id: Option<HeaderValue>,
 }
 
 impl Session {
     pub(crate) fn new(client: Client, token: SessionToken) -> Self {
-        Self { client, token, key_timestamp: LatestKeyTimestamp::default() }
+        Self { client, token, key_timestamp: LatestKeyTimestamp::default(), request_id: None }
+    }
+
+    /// Returns the same session, whose requests have `request_id` in the replicas' logs and in their
+    /// lists of slow requests.
+    pub fn with_request_id(&self, request_id: &str) -> Result<Self, Error> {
+        let value = HeaderValue::from_str(request_id).ok();
+        let value = value.filter(|value| is_valid_request_id(value.as_bytes())).ok_or_else(|| {
+            Error::InvalidArgument(format!(
+                "request_id is {request_id:?}, but must be 1 to 128 ASCII letters, digits or -_.:"
+            ))
+        })?;
+        Ok(Self { request_id: Some(value), ..self.clone() })
     }
 
     pub fn token(&self) -> &SessionToken {
@@ -441,6 +455,7 @@ impl Session {
     fn attach_session(&self, request: &mut Request) {
         request.token = RequestToken::new(&self.token);
         request.session_token = Some(self.token.clone());
+        request.request_id = self.request_id.clone();
         if let Some(attempts) = &mut request.attempts {
             attempts.get_mut().session_timestamp = Some(self.key_timestamp.clone());
         }

@@ -2,7 +2,9 @@
 
 use std::process::Command;
 
-use recallstore_testkit::wait_until;
+use recallstore_client::api::SearchRequest;
+use recallstore_client::{Client, ClientOptions, SessionToken};
+use recallstore_testkit::{DEFAULT_TIMEOUT, wait_until};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -68,4 +70,20 @@ fn a_slow_request_has_its_id_and_the_phase_in_which_it_waited() {
     let phase_sum: f64 = slow["phases"].as_object().unwrap().values().flat_map(Value::as_f64).sum();
     assert!((phase_sum - slow["duration_seconds"].as_f64().unwrap()).abs() < 1e-6);
     assert!(find_entry(&activity, "assistants", "waiting")["cpu_seconds"].as_f64() < Some(0.1));
+}
+
+#[tokio::test]
+async fn an_error_of_the_rust_client_has_the_id_in_the_replicas_log() {
+    let cluster = start_pair();
+    let options = ClientOptions { timeout: DEFAULT_TIMEOUT, ..ClientOptions::default() };
+    let client = Client::new([&cluster["r1-1"].url], cluster.admin_key(), options).unwrap();
+    let session = client.resume_session(SessionToken::default());
+    let mut ids = Vec::new();
+    for session in [&session, &session.with_request_id("own-1").unwrap()] {
+        let error = session.search_memories("a", &SearchRequest::default()).await.unwrap_err();
+        ids.push(error.request_id().unwrap().to_owned());
+    }
+    assert_eq!(ids[1], "own-1");
+    assert!(ids.iter().all(|id| cluster["r1-1"].read_output().contains(id)));
+    assert!(session.with_request_id("two words").is_err());
 }

@@ -2,12 +2,11 @@
 
 use std::cell::Cell;
 
-use recallstore_api::headers::{Header, Headers};
+use recallstore_api::headers::{Header, Headers, is_valid_request_id};
 use smallvec::SmallVec;
 
 use crate::random::generate_random_bytes;
 
-const MAX_CLIENT_ID_BYTES: usize = 128;
 const GENERATED_ID_BYTES: usize = 16;
 /// This many consecutive ids share their random digits: 13 digits are random, and 3 count.
 const IDS_PER_PREFIX: u64 = 1 << 12;
@@ -21,11 +20,10 @@ pub(super) type RequestId = SmallVec<[u8; GENERATED_ID_BYTES]>;
 
 /// Returns the client's id if it is safe to write to a log, and otherwise a new one.
 pub(super) fn select_request_id(headers: &Headers) -> RequestId {
-    let is_safe = |id: &&[u8]| {
-        (1..=MAX_CLIENT_ID_BYTES).contains(&id.len())
-            && id.iter().all(|byte| byte.is_ascii_alphanumeric() || b"-_.:".contains(byte))
-    };
-    headers.get(Header::RequestId).filter(is_safe).map_or_else(generate_id, RequestId::from_slice)
+    headers
+        .get(Header::RequestId)
+        .filter(|id| is_valid_request_id(id))
+        .map_or_else(generate_id, RequestId::from_slice)
 }
 
 fn generate_id() -> RequestId {
