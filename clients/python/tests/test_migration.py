@@ -171,6 +171,7 @@ def test_mem0(provider, request, tmp_path, monkeypatch):
         ('{"text": "x", "vector": [1]}', ["--assistant=a"], 'no field reads the key "vector"'),
         ('{"assistant": "b", "text": "x"}', ["--assistant=a"], 'the key "assistant"'),
         ('{"p": {"text": "x"}}', ["--assistant=a", "--map=text=p.txet"], "has no p.txet"),
+        ('{"id": 1, "text": "x", "embedding": [NaN]}', ["--assistant=a"], "field embedding"),
         ('{"id": 1.5, "text": "x"}', ["--assistant=a"], "field id"),
         ('{"ids": ["1"], "documents": ["x"]}', ["--assistant=a"], 'the key "documents"'),
         ('[{"text": 1}]', ["--assistant=a"], "element 1: field text"),

@@ -42,15 +42,17 @@ async function loadActivity(signal) {
     createHtml("code", {}, request.request_id),
   ]);
   const headings = ["Assistant", "Duration", "Phases", "Operation", "Outcome", "Replica", "End"];
-  const nodes = [
-    createHtml("h3", {}, "Slowest requests"),
-    requests.length > 0
-      ? createTable([...headings, "Request id"], requests)
-      : createPlaceholder("No request took 100 ms."),
-    createHtml("h3", {}, "Busiest assistants"),
+  const assistantTable =
     assistants.length > 0
       ? createTable(["Assistant", "CPU time", "Requests"], assistants)
-      : createPlaceholder("No assistant had a request."),
+      : createPlaceholder("No assistant had a request.");
+  const requestTable =
+    requests.length > 0
+      ? createTable([...headings, "Request id"], requests)
+      : createPlaceholder("No request took 100 ms.");
+  const nodes = [
+    createHtml("div", {}, createHtml("h3", {}, "Busiest assistants"), assistantTable),
+    createHtml("div", {}, createHtml("h3", {}, "Slowest requests"), requestTable),
   ];
   if (activity.unreached_replicas.length > 0) {
     const text = `This omits ${formatList(activity.unreached_replicas)}, which did not answer.`;

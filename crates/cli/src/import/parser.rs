@@ -101,7 +101,12 @@ impl Parser {
         };
         let fields = match serde_json::from_slice(json) {
             Ok(fields) => fields,
-            Err(error) => bail!(parse_memory(json).err().map_or(error.to_string(), |e| e.message)),
+            Err(error) => {
+                // A typed parse would stop earlier, at a value that a conversion makes valid.
+                let syntax_error =
+                    parse_object::<BTreeMap<String, IgnoredAny>>("record", json).err();
+                bail!(syntax_error.map_or(error.to_string(), |error| error.message))
+            }
         };
         let converted =
             self.mapping.convert_record(fields).map_err(|error| match &native_error {

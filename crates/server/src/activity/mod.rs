@@ -19,9 +19,9 @@ use self::windows::{WINDOW_DURATION, Windows};
 /// The assistants are hashed to this many tables, each with its own lock.
 const TABLE_COUNT: usize = 16;
 const TABLE_CAPACITY: usize = 64;
-/// The CPU time of this many requests in a window is always measured.
-const UNSAMPLED_REQUEST_COUNT: u64 = 512;
-const MAX_SAMPLE_INTERVAL: u64 = 16;
+/// All of the first requests of a window are measured, and then one in `SAMPLE_INTERVAL`.
+const UNSAMPLED_REQUEST_COUNT: u64 = 2048;
+const SAMPLE_INTERVAL: u32 = 16;
 
 pub(crate) struct ActivityLog {
     replica: ReplicaName,
@@ -61,17 +61,17 @@ impl ActivityLog {
         now.saturating_duration_since(self.started_at).as_secs() / WINDOW_DURATION.as_secs()
     }
 
-    /// Returns the factor for the CPU time of a request that starts `now`, or 0 if that is not to
-    /// be measured. Reading a thread's CPU time is a system call, so a busy replica samples.
+    /// Returns the number of requests that one which starts `now` stands for. A measurement takes
+    /// system calls and a shared table, so a busy replica gives most requests the weight 0.
     fn draw_sample_weight(&self, now: Instant) -> u32 {
         let (window, load) = (self.get_window(now), self.load.load(Ordering::Relaxed));
         let request_count = if load >> 32 == window { load & u64::from(u32::MAX) } else { 0 };
-        let interval = (1 + request_count / UNSAMPLED_REQUEST_COUNT).min(MAX_SAMPLE_INTERVAL);
         // Under load nothing is written, so that the threads keep sharing the cache line.
-        if interval < MAX_SAMPLE_INTERVAL {
+        if request_count < UNSAMPLED_REQUEST_COUNT {
             self.load.store(window << 32 | (request_count + 1), Ordering::Relaxed);
+            return 1;
         }
-        if fastrand::u64(..interval) == 0 { interval as u32 } else { 0 }
+        if fastrand::u32(..SAMPLE_INTERVAL) == 0 { SAMPLE_INTERVAL } else { 0 }
     }
 
     fn record_usage(&self, assistant: &str, request_count: u64, cpu_time: Duration, now: Instant) {
@@ -180,7 +180,7 @@ mod tests {
         fastrand::seed(1);
         let log = create_log();
         let weights = Vec::from_iter((0..100_000).map(|_| log.draw_sample_weight(log.started_at)));
-        assert!(weights[..512].iter().all(|weight| *weight == 1));
+        assert!(weights[..2048].iter().all(|weight| *weight == 1));
         assert!((95_000..105_000).contains(&weights.iter().sum::<u32>()));
         assert!(weights.iter().filter(|weight| **weight > 0).count() < 9000);
         assert_eq!(log.draw_sample_weight(log.started_at + WINDOW_DURATION), 1);

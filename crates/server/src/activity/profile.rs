@@ -50,6 +50,9 @@ pub(crate) struct RequestProfile {
     request_id: SmallVec<[u8; 16]>,
     operation: Operation,
     outcome: Outcome,
+    /// The number of requests that this one stands for.
+    weight: u32,
+    has_run_job: bool,
     cpu_time: Duration,
     phase: Phase,
     started_at: Instant,
@@ -59,15 +62,18 @@ pub(crate) struct RequestProfile {
 
 impl RequestProfile {
     pub fn start(log: &'static ActivityLog) -> Self {
+        let started_at = Instant::now();
         Self {
             log,
             assistant: None,
             request_id: SmallVec::new(),
             operation: Operation::Other,
             outcome: Outcome::Cancelled,
+            weight: log.draw_sample_weight(started_at),
+            has_run_job: false,
             cpu_time: Duration::ZERO,
             phase: Phase::Processing,
-            started_at: Instant::now(),
+            started_at,
             phase_nanoseconds: Default::default(),
         }
     }
@@ -92,7 +98,7 @@ impl RequestProfile {
     }
 
     pub fn create_meter(&self) -> CpuMeter {
-        CpuMeter { weight: self.log.draw_sample_weight(self.started_at), total: Duration::ZERO }
+        CpuMeter { weight: self.weight, total: Duration::ZERO }
     }
 
     pub fn finish(&mut self, operation: Operation, outcome: Outcome, meter: CpuMeter) {
@@ -101,7 +107,8 @@ impl RequestProfile {
 
     /// Returns a `job` for another thread that records its own CPU time, since it continues if the
     /// client leaves. Such jobs are few and long, so none is left out by sampling.
-    pub fn meter_job<T, F: FnOnce() -> T>(&self, job: F) -> impl FnOnce() -> T + use<T, F> {
+    pub fn meter_job<T, F: FnOnce() -> T>(&mut self, job: F) -> impl FnOnce() -> T + use<T, F> {
+        self.has_run_job = true;
         let (log, assistant) = (self.log, self.assistant.clone());
         move || {
             let mut meter = CpuMeter { weight: 1, total: Duration::ZERO };
@@ -146,9 +153,15 @@ impl Drop for RequestProfile {
         let Some(assistant) = self.assistant.take() else { return };
         let (assistant, now) = (str::from_utf8(&assistant).expect("it was a str"), Instant::now());
         let duration = self.end_phase(now);
-        // The replica that answers a forwarded request counts it.
-        let request_count = u64::from(self.phase_nanoseconds[Phase::Forwarding as usize] == 0);
-        self.log.record_usage(assistant, request_count, self.cpu_time, now);
+        if self.weight > 0 || self.has_run_job {
+            let request_count = match self.phase_nanoseconds[Phase::Forwarding as usize] {
+                // The replica that answers a forwarded request counts it.
+                1.. => 0,
+                0 if self.has_run_job => 1,
+                0 => self.weight,
+            };
+            self.log.record_usage(assistant, request_count.into(), self.cpu_time, now);
+        }
         if duration >= MIN_SLOW_DURATION {
             self.log
                 .record_slow_request(duration, now, || self.describe_request(assistant, duration));
