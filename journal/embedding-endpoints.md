@@ -19,3 +19,17 @@
 - A write that is repeated in a new call has another fingerprint, and gets `idempotency_conflict`. Nothing is duplicated. Leaving the vector out of the fingerprint would let two different writes share a key, so this stays, and the manual says so.
 
 **Changing the model.** The recipe searches the old model's memories first and the new model's second, in one session. In the other order, a memory that is converted between the two searches is in neither result.
+
+## Times
+
+Two shards behind nginx, all-MiniLM-L6-v2 on the CPU, an optimized build, and a load average of about 70. The figures are medians.
+
+| Interface | Without a model | With it | The endpoint alone |
+|---|---:|---:|---:|
+| `add`, ms | 16 | 52 | 16 |
+| `search`, ms | 20 | 37 | 16 |
+| MCP `search_memories`, ms | | 26 | 16 |
+| `import` of 2,000 short texts, s (one run) | | 3.5, and 4.4 when repeated | 18 for one request at a time |
+
+With an `embed` that returns a constant, Python took 250 to 264 µs of CPU for a search against 200 to 286, and 21 to 31 ms for a batch of 1,000 against 19 to 25. Node showed no difference.
+"Which food must I avoid?" found the peanut allergy, and MCP and a Node client found each other's memories by questions that share no word with them.

@@ -9,6 +9,14 @@ That one rule catches a vector under an unexpected key, which would otherwise si
 
 An array is split by a scanner that only counts braces and quotes, so its elements are parsed in parallel as lines are, and its size is not limited.
 
+| 30,000 records of 384 dimensions, two runs on a busy machine | Seconds | CPU seconds of the command |
+|---|---|---|
+| Our own format | 0.7, 1.0 | 1.4, 1.6 |
+| Qdrant's keys, mapped | 0.8, 1.1 | 2.2, 2.5 |
+| The same as one array | 0.8, 1.3 | 2.4, 2.7 |
+
+Ten records take 0.07 s in each form. Re-saved variants of a small file showed one fault: a `NaN`, which Python's `json` writes, was blamed on the record's integer id, because the error came from the typed parser.
+
 ## PostgreSQL's doubled backslashes
 
 `{"text": "a\\nb"}` is both `COPY`'s form of a line break, and the plain JSON of a backslash and an `n`. No rule on one line can tell them apart.
@@ -25,6 +33,9 @@ What remains is `row_to_json` with columns renamed and cast to exactly our forma
 
 The adapter needs locators and partition names beside each memory. Writing those in the importer would repeat the adapter's layout in Rust, so `copy_memories` reads the old provider and calls the adapter's `insert`.
 mem0's own `list` returns no vectors and has no cursor, so each of the three providers has a reader of about ten lines.
+
+It copies 670 records a second for 50 users, and 160 if every record has its own user, because `insert` reads each id and writes each user's partition separately.
+Eight threads gained nothing (602 to 646, and 175 to 181), so they were removed. The cause was not traced.
 
 ## Load balancers
 

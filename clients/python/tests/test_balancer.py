@@ -1,7 +1,10 @@
 """Every client and command through a load balancer, under a path."""
 
+import contextlib
 import json
+import os
 import re
+import signal
 import ssl
 import subprocess
 import urllib.error
@@ -53,43 +56,85 @@ def run_all_commands(environment, directory, replica_count):
     run_command("compact", "--wait")
 
 
+@contextlib.contextmanager
+def start_shipped_balancer(directory, cluster, scheme):
+    """Yields a client of the balancer, and the variables of a command that uses only it."""
+    port = find_free_ports(1)
+    url, ca_file = f"https://127.0.0.1:{port}/memory/", cluster.directory / "r1-1/ca.crt"
+    text = adapt_shipped_file(cluster, port).replace("proxy_pass https", f"proxy_pass {scheme}")
+    text = text.replace("access_log off", f"access_log {directory}/access.log")
+    environment = {
+        "RECALLSTORE_BALANCER": url,
+        "RECALLSTORE_API_KEY": cluster.read_key().strip(),
+        "RECALLSTORE_CA_CERT": ca_file,
+    }
+    with subprocess.Popen(write_nginx_config(directory, text), cwd=directory) as nginx:
+        try:
+            with Client(url, cluster.read_key(), ca_file=ca_file, timeout=60) as client:
+                # The client's retries wait for nginx.
+                client.count_memories("a")
+                yield client, environment
+        finally:
+            nginx.terminate()
+
+
+def check_own_writes(client):
+    for index in range(20):
+        client.put_memory("zoe", "a b/c", str(index))
+        assert client.get_memory("zoe", "a b/c").text == str(index)
+    client.delete_memory("zoe", "a b/c")
+
+
 # On loopback, the members of several shards always have `http` URLs.
 @pytest.mark.parametrize(("scheme", "boundaries"), [("https", []), ("http", ["m"])])
 def test_the_shipped_nginx_file_serves_every_command(tmp_path, scheme, boundaries):
-    port = find_free_ports(1)
-    url, ca_file = f"https://127.0.0.1:{port}/memory/", tmp_path / "cluster/r1-1/ca.crt"
-    with start_cluster(tmp_path / "cluster", scheme=scheme, boundaries=boundaries) as cluster:
-        text = adapt_shipped_file(cluster, port).replace("proxy_pass https", f"proxy_pass {scheme}")
-        text = text.replace("access_log off", f"access_log {tmp_path}/access.log")
-        with subprocess.Popen(write_nginx_config(tmp_path, text), cwd=tmp_path) as nginx:
-            try:
-                with Client(url, cluster.read_key(), ca_file=ca_file, timeout=60) as client:
-                    for index in range(20):
-                        client.put_memory("zoe", "a b/c", str(index))
-                        assert client.get_memory("zoe", "a b/c").text == str(index)
-                    client.delete_memory("zoe", "a b/c")
-                environment = {
-                    "RECALLSTORE_BALANCER": url,
-                    "RECALLSTORE_API_KEY": cluster.read_key(),
-                    "RECALLSTORE_CA_CERT": ca_file,
-                }
-                run_all_commands(environment, tmp_path, len(cluster.urls))
+    with (
+        start_cluster(tmp_path / "cluster", scheme=scheme, boundaries=boundaries) as cluster,
+        start_shipped_balancer(tmp_path, cluster, scheme) as (client, environment),
+    ):
+        check_own_writes(client)
+        run_all_commands(environment, tmp_path, len(cluster.urls))
 
-                def send_request(method, path, body=None):
-                    headers = {"Authorization": f"Bearer {cluster.read_key().strip()}"}
-                    request = urllib.request.Request(url + path, body, headers, method=method)
-                    context = ssl.create_default_context(cafile=ca_file)
-                    return json.load(urllib.request.urlopen(request, context=context))
+        def send_request(method, path, body=None):
+            headers = {"Authorization": f"Bearer {environment['RECALLSTORE_API_KEY']}"}
+            url = environment["RECALLSTORE_BALANCER"] + path
+            request = urllib.request.Request(url, body, headers, method=method)
+            context = ssl.create_default_context(cafile=environment["RECALLSTORE_CA_CERT"])
+            return json.load(urllib.request.urlopen(request, context=context))
 
-                path = "v1/assistants/a/memories/a%20b%3Fc"
-                assert send_request("PUT", path, b'{"text": "x"}')["id"] == "a b?c"
-                with pytest.raises(urllib.error.HTTPError, match="404"):
-                    send_request("GET", "metrics")
-            finally:
-                nginx.terminate()
+        path = "v1/assistants/a/memories/a%20b%3Fc"
+        assert send_request("PUT", path, b'{"text": "x"}')["id"] == "a b?c"
+        with pytest.raises(urllib.error.HTTPError, match="404"):
+            send_request("GET", "metrics")
     requests = (tmp_path / "access.log").read_text()
     for member_url in cluster.urls.values():
         assert f"POST /memory/replicas/{member_url.partition('://')[2]}/v1/compact" in requests
+
+
+def test_the_membership_changes_through_the_shipped_nginx_file(tmp_path):
+    with (
+        start_cluster(tmp_path / "cluster", replicas_per_region=5, scheme="https") as cluster,
+        start_shipped_balancer(tmp_path, cluster, "https") as (client, environment),
+    ):
+
+        def run_json(command):
+            arguments = [BINARY, *command.split(), "--timeout=60", "--json"]
+            return json.loads(subprocess.check_output(arguments, env=environment, cwd=tmp_path))
+
+        os.kill(cluster.process_ids["r1-5"], signal.SIGKILL)
+        check_own_writes(client)
+        run_json("cluster remove r1-5 --mode=force")
+        run_json("shard split s --at=m --wait")
+        check_own_writes(client)
+        run_json(f"cluster add r1-6 --region=r1 --shard=s1 --port={find_free_ports(2)}")
+        shards = run_json("shard list")["shards"]
+        assert [(each["id"], each["phase"]) for each in shards] == [
+            ("s0", "complete"),
+            ("s1", "complete"),
+        ]
+        assert run_json("cluster members --shard=s1")["members"][-1]["name"] == "r1-6"
+        run_json("cluster remove r1-6 --shard=s1 --mode=force")
+        assert "r1-6" in run_json("cluster members --shard=s1")["removed"]
 
 
 @pytest.mark.parametrize("boundaries", [[], ["m"]])

@@ -1,5 +1,6 @@
 """An operator finds a hot tenant and a failing shard, behind a load balancer."""
 
+import asyncio
 import os
 import signal
 
@@ -65,3 +66,16 @@ async def test_shard_list_shows_another_shards_outage(shards, browser):
         finally:
             for name in names:
                 os.kill(shards.process_ids[name], signal.SIGCONT)
+
+
+async def test_open_console_follows_a_split(browser, tmp_path):
+    with start_cluster(tmp_path / "cluster", replicas_per_region=4) as cluster:
+        async with await browser.new_page() as page:
+            await page.goto(cluster.urls["r1-1"] + "/ui#shards")
+            await submit_key(page, cluster.read_key())
+            rows = page.locator("#shards tbody tr")
+            await expect(rows.locator("td:first-child")).to_have_text(["s"])
+            await asyncio.to_thread(cluster.run_command, "shard", "split", "s", "--at=m", "--wait")
+            await expect(rows.locator("td:first-child")).to_have_text(["s0", "s1"])
+            await expect(rows.locator("td:nth-child(7)")).to_have_text(["complete", "complete"])
+            await expect(page.get_by_role("status")).to_contain_text("All 2 replicas of shard s")
