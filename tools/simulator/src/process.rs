@@ -12,7 +12,7 @@ use recallstore_model::{
 use recallstore_replica::{Link, Member, Replica, ReplicaConfig, StorageError};
 
 use crate::checkers::{ApplyDelays, Arrivals, ClockHistory, PeerTarget};
-use crate::disk::{DiskState, ProcessDisk};
+use crate::disk::{DiskState, Image, ProcessDisk};
 use crate::host::{Output, SimulatedHost};
 use crate::model::EntryId;
 use crate::parameters::DiskParameters;
@@ -61,6 +61,10 @@ pub struct Node {
     pub held_at_addition: BTreeMap<usize, VersionVector>,
     /// Whether a fault has replaced the log, so that a copy of the runs can be ahead of it.
     pub has_older_log: bool,
+    /// Whether the log was replaced, and the replica has not served with all members since.
+    pub may_be_obsolete: bool,
+    /// Earlier copies of the disk.
+    pub archived_images: Vec<Image>,
     /// Whether it has received a skip, or may have derived its rows again from a compacted log.
     pub may_have_rows_from_skips: bool,
     pub arrivals: Arrivals,
@@ -92,6 +96,8 @@ impl Node {
             held_since_wipe: VersionVector::default(),
             held_at_addition: BTreeMap::new(),
             has_older_log: false,
+            may_be_obsolete: false,
+            archived_images: Vec::new(),
             may_have_rows_from_skips: false,
             arrivals: Arrivals::default(),
             earlier_running_time: Duration::ZERO,

@@ -48,6 +48,10 @@ fn simulate_seed(seed: u64) -> Report {
         simulation.schedule_next_split();
         simulation.supervise_splits();
     }
+    if simulation.parameters.drops_tombstones {
+        simulation.schedule_next_archive();
+        simulation.supervise_disks();
+    }
     simulation.run_for(fault_free_duration);
     simulation.schedule_next_fault();
     simulation.schedule_next_compaction();
@@ -67,7 +71,11 @@ fn simulate_seed(seed: u64) -> Report {
         simulation.check_full_compaction();
     }
     // These checks need many idle seconds, so only some seeds pay for them.
-    if simulation.rng.draw_percent(10) {
+    if simulation.parameters.drops_tombstones {
+        if simulation.rng.draw_percent(30) {
+            simulation.check_tombstones_are_dropped();
+        }
+    } else if simulation.rng.draw_percent(10) {
         checkers::check_steady_state(simulation);
     }
     let mut fingerprint = simulation.rng.get_seed();

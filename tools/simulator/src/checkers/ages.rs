@@ -41,7 +41,14 @@ pub fn is_aged(simulation: &Simulation, node: usize, id: EntryId) -> bool {
 
 /// Whether `node` first held the entry at least one history retention ago, downtime included.
 pub fn has_arrived_before_retention(simulation: &Simulation, node: usize, id: EntryId) -> bool {
-    let retention = simulation.parameters.settings.history_retention;
-    find_arrival(simulation, node, id)
-        .is_some_and(|arrival| arrival.time + retention <= simulation.now)
+    has_arrived_before(simulation, node, id, simulation.parameters.settings.history_retention)
+}
+
+pub fn has_arrived_before(
+    simulation: &Simulation,
+    node: usize,
+    id: EntryId,
+    age: Duration,
+) -> bool {
+    find_arrival(simulation, node, id).is_some_and(|arrival| arrival.time + age <= simulation.now)
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use recallstore_model::{
     EmbeddingKind, EntityTag, Entries, ErrorCode, FieldName, OperationKind, StoreError, Timestamp,
-    Version, VersionVector, merge_entries,
+    VersionVector, merge_entries,
 };
 use recallstore_replica::{EmbeddingInput, Operation, Precondition, WriteAction};
 
@@ -40,7 +40,7 @@ impl TaggedState {
 
 /// The attempts of an add are one state, also if one has joined the generation of an import.
 fn get_tagged_generation(record: &Record) -> Timestamp {
-    if record.generation == Version::ADD_GENERATION { Timestamp(0) } else { record.generation }
+    if record.has_initial_generation() { Timestamp(0) } else { record.generation }
 }
 
 impl EntityTags {

@@ -14,8 +14,6 @@ use crate::Simulation;
 use crate::model::fields::{CREATED_AT, UPDATED_AT};
 use crate::model::{Record, holds_entry};
 
-/// A timestamped key is accepted, and any key is remembered, for at least this long.
-const MIN_KEY_LIFETIME: Duration = Duration::from_secs(3600);
 /// A smaller difference between the version time and the date leaves a default date unchanged.
 const MIN_DATE_CORRECTION_MICROS: i64 = 1_000_000;
 /// From this difference on, all of it is subtracted. The correction is linear in between.
@@ -23,8 +21,10 @@ const FULL_DATE_CORRECTION_MICROS: i64 = 10_000_000;
 /// Dates are truncated to microseconds, once in the entry and once in the checker's reading.
 const DATE_TOLERANCE_MICROS: i64 = 2;
 
+/// A timestamped key is accepted, and any key is remembered, for at least this long.
 pub fn get_key_lifetime(simulation: &Simulation) -> Duration {
-    simulation.parameters.settings.history_retention.max(MIN_KEY_LIFETIME)
+    let settings = &simulation.parameters.settings;
+    settings.history_retention.max(settings.min_key_lifetime)
 }
 
 pub fn check_commit(commit: &Commit<'_>, changes: &[Change]) {

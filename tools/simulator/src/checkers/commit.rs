@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use recallstore_model::{Entries, OperationKind, Timestamp, VersionVector};
+use recallstore_model::{Entries, Entry, OperationKind, Timestamp, Version, VersionVector};
 use recallstore_replica::{MemoryChanges, WriteAction};
 
 use super::{c3_delete_wins, c6_clocks, w3_atomic_batches};
@@ -88,6 +88,34 @@ impl<'a> Commit<'a> {
         self.attempts.iter().all(|attempt| attempt.request.options.is_first_attempt)
     }
 
+    /// Lists the generations that the add or import `entry` can have. They count from the horizon at
+    /// the time of its key or its arrival.
+    fn list_initial_generations(&self, entry: Entry<'_>) -> Vec<Timestamp> {
+        let (model, tombstones) =
+            (&self.simulation.model, &self.simulation.observations.tombstones);
+        let is_import = matches!(self.write.input.action, WriteAction::Import(_));
+        let offset = if is_import { Version::IMPORT_GENERATION } else { Version::ADD_GENERATION };
+        let times = match self.write.key_timestamp.filter(|_| !is_import) {
+            Some(time) => [time; 2],
+            None => [self.window.min_time, self.window.max_time],
+        };
+        let first = tombstones.get_horizon_at(self.window.watermarks[0], times[0]);
+        let last = tombstones.get_horizon_at(self.held, times[1]);
+        let held = model.find_memory(entry.assistant(), entry.id(), self.held);
+        let mut generations = Vec::new();
+        for horizon in tombstones.iter_horizons().filter(|horizon| (first..=last).contains(horizon))
+        {
+            let new = Timestamp(horizon.0 + offset.0);
+            // T3: a repeat does not replace the memory that its replica holds.
+            generations.push(match held.as_ref().map(|held| held.winner).filter(|_| !is_import) {
+                Some(held) if held.has_initial_generation() => held.generation,
+                Some(held) if held.generation < new && !tombstones.is_dropped(held) => Timestamp(0),
+                _ => new,
+            });
+        }
+        generations
+    }
+
     /// Derives the record of each entry from the request and from what the replica held.
     pub fn derive_changes(&self) -> Vec<Change> {
         let (model, dimension) = (&self.simulation.model, self.simulation.parameters.dimension);
@@ -117,13 +145,17 @@ impl<'a> Commit<'a> {
                 None => Record::for_replacement(entry, &changes, dimension),
             };
             if entry.operation() == OperationKind::Add {
-                let held = model.find_memory(entry.assistant(), entry.id(), self.held);
+                let (actual, allowed) =
+                    (entry.version().generation, self.list_initial_generations(entry));
+                require!(
+                    "E5",
+                    allowed.contains(&actual),
+                    "{entry:?} has generation {actual}, not one of {allowed:?}"
+                );
+                record.generation = actual;
                 if matches!(self.write.input.action, WriteAction::Import(_)) {
                     // W6: every other write and every erase follows it.
-                    (record.generation, record.creation) = (Timestamp(0), Timestamp(0));
-                } else if held.is_some_and(|held| held.winner.generation < record.generation) {
-                    // T3: a repeat does not replace the import that its replica holds.
-                    record.generation = Timestamp(0);
+                    record.creation = Timestamp(0);
                 }
             }
             let has_opaque_key = entry.request().is_some() && self.write.key_timestamp.is_none();

@@ -17,7 +17,11 @@ pub fn check_change(commit: &Commit<'_>, change: &Change) {
         let held = commit.simulation.model.find_memory(entry.assistant(), entry.id(), commit.held);
         let is_allowed = match entry.operation() {
             OperationKind::Update => is_written_by_imports(commit, entry.assistant(), entry.id()),
-            _ => held.is_none() && !has_erase(commit.simulation, entry.assistant(), commit.held),
+            _ => {
+                held.as_ref().is_none_or(|held| {
+                    commit.simulation.observations.tombstones.may_be_forgotten(held)
+                }) && !has_erase(commit.simulation, entry.assistant(), commit.held)
+            }
         };
         require!(
             "W6",
@@ -36,10 +40,15 @@ fn is_written_by_imports(
     assistant: &str,
     id: &str,
 ) -> bool {
-    simulation.model.iter_versions(assistant, id, held).all(|record| {
-        let write = find_write(simulation, simulation.model.get_frame(record.get_id()));
-        matches!(simulation.clients.writes[write.0].input.action, WriteAction::Import(_))
-    })
+    let tombstones = &simulation.observations.tombstones;
+    simulation
+        .model
+        .iter_versions(assistant, id, held)
+        .take_while(|record| !tombstones.is_dropped(record))
+        .all(|record| {
+            let write = find_write(simulation, simulation.model.get_frame(record.get_id()));
+            matches!(simulation.clients.writes[write.0].input.action, WriteAction::Import(_))
+        })
 }
 
 /// Returns the stored memories of the import, for each watermark that gives the reported outcomes.
@@ -53,7 +62,14 @@ pub fn check_outcomes<'a>(
     let find_outcome = |index: usize, watermark: &VersionVector| {
         let (id, input) = &memories[index];
         let receipt = response.receipts.iter().find(|receipt| receipt.id == *id);
-        let stored = match (model.find_memory(assistant, id, watermark), receipt) {
+        let is_forgotten = |held: &Memory<'_>| {
+            simulation.observations.tombstones.may_be_forgotten(held)
+                && outcomes[index] != ImportOutcome::Deleted
+        };
+        let stored = match (
+            model.find_memory(assistant, id, watermark).filter(|held| !is_forgotten(held)),
+            receipt,
+        ) {
             (Some(_), Some(_)) if input.replaces.is_some() => return Some(ImportOutcome::Replaced),
             (None, None) if has_erase(simulation, assistant, watermark) => {
                 return Some(ImportOutcome::Erased);

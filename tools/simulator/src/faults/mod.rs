@@ -2,6 +2,7 @@
 
 mod destructive;
 mod last_copy;
+mod old_disks;
 
 use std::time::Duration;
 
@@ -15,13 +16,14 @@ use crate::random::Draw;
 use crate::{Crash, MemberRequest, Simulation, checkers};
 
 macro_rules! define_faults {
-    ($($name:ident),*; $($change:ident),* $(,)?) => {
+    ($($name:ident),*; $($change:ident),*; $($disk:ident),* $(,)?) => {
         #[derive(Clone, Copy, Debug)]
-        pub enum Fault { $($name,)* $($change),* }
+        pub enum Fault { $($name,)* $($change,)* $($disk),* }
 
         impl Fault {
             pub const FAILURES: [Self; [$(Fault::$name),*].len()] = [$(Self::$name),*];
             pub const MEMBERSHIP: [Self; [$(Fault::$change),*].len()] = [$(Self::$change),*];
+            pub const OLD_DISKS: [Self; [$(Fault::$disk),*].len()] = [$(Self::$disk),*];
         }
     };
 }
@@ -58,7 +60,10 @@ define_faults!(
     EmptyDisk;
     AddedMember,
     DrainedMember,
-    DeadMember,
+    DeadMember;
+    ArchivedDisk,
+    ArchivedDirectory,
+    RollbackDuringResync,
 );
 
 impl Simulation {
@@ -288,6 +293,12 @@ impl Simulation {
                     }
                 });
             }
+            Fault::ArchivedDisk => self.restore_archived_disk(node, &Directory::ALL),
+            Fault::ArchivedDirectory => {
+                let directory = self.rng.draw_item(&Directory::ALL);
+                self.restore_archived_disk(node, &[directory]);
+            }
+            Fault::RollbackDuringResync => self.roll_back_during_resync(node, duration),
             Fault::AddedMember => self.start_addition(node),
             Fault::DrainedMember => self.start_removal(node, MemberRequest::Drain),
             Fault::DeadMember => self.start_removal(node, MemberRequest::RemoveUnreachable),

@@ -66,7 +66,7 @@ impl Record {
         let (order, mut fields) = (UpdateOrder { timestamp, tie_breaker }, self.fields.clone());
         let follows_own_put = entry.timestamp() == self.generation;
         // A late attempt changes nothing of a later put.
-        if follows_own_put || timestamp > self.generation {
+        if follows_own_put || self.precedes_update(timestamp) {
             let values = Values::new(changes, Some(fields.get_text_values()), entry, dimension);
             fields.apply_update(changes, values, order);
             let root = self.entry.as_entry().field_revisions().get_revision(FieldId::ROOT);
@@ -124,10 +124,29 @@ impl Record {
         self.revision > self.generation
     }
 
+    /// Whether an add or import started the generation.
+    pub fn has_initial_generation(&self) -> bool {
+        Version { generation: self.generation, ..Version::default() }
+            .has_initial_generation(self.creation)
+    }
+
+    /// Whether the generation counts from the horizon as that of an import does.
+    pub fn has_import_generation(&self) -> bool {
+        self.has_initial_generation() && self.generation == self.generation.truncate_to_second()
+    }
+
+    /// Whether an update with `timestamp` follows the write that started the generation. The
+    /// timestamps of imports count from the horizon.
+    fn precedes_update(&self, timestamp: Timestamp) -> bool {
+        let is_import = timestamp.0 <= u32::MAX.into();
+        let start = if is_import { self.generation.truncate_to_second().0 } else { 0 };
+        timestamp.0 + start > self.generation.0
+    }
+
     pub fn get_position(&self, field: usize) -> Position {
         let (text, latest) = self.fields.get_rank(field);
         let [text, latest] = [text, latest].map(|order| {
-            if order.timestamp > self.generation { order } else { UpdateOrder::default() }
+            if self.precedes_update(order.timestamp) { order } else { UpdateOrder::default() }
         });
         (self.generation, (text, latest))
     }

@@ -1,0 +1,87 @@
+//! Returns disks of any age, and replaces the obsolete ones as an operator does.
+
+use std::time::Duration;
+
+use recallstore_replica::{Directory, Readiness};
+
+use crate::Simulation;
+use crate::random::Draw;
+
+const MAX_ARCHIVED_IMAGE_COUNT: usize = 4;
+const SUPERVISION_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Simulation {
+    /// Keeps copies of random disks until the faults end.
+    pub(crate) fn schedule_next_archive(&mut self) {
+        let delay = self.rng.draw_millis(200, 2000);
+        self.schedule_fault_step(delay, |this| {
+            let node = this.draw_node();
+            let mut image = this.copy_disk(node);
+            image.held_at_copy = this.nodes[node].held_since_wipe.clone();
+            let images = &mut this.nodes[node].archived_images;
+            if images.len() == MAX_ARCHIVED_IMAGE_COUNT {
+                images.remove(this.rng.usize(..MAX_ARCHIVED_IMAGE_COUNT));
+            }
+            images.push(image);
+            this.schedule_next_archive();
+        });
+    }
+
+    /// Restores all `directories` of one archived copy, as a snapshot or as a backup.
+    pub(super) fn restore_archived_disk(&mut self, node: usize, directories: &[Directory]) {
+        let Some(mut image) = self.rng.choice(&self.nodes[node].archived_images).cloned() else {
+            return;
+        };
+        // The manual forbids a snapshot from before a split, or from before the first checkpoint.
+        if self.rng.draw_percent(30)
+            || self.observations.splits.has_record_after(&image.held_at_copy)
+            || image.get_clean_time().0 == 0
+        {
+            image.mark_log_copied();
+        }
+        self.crash_and_restart(node);
+        self.restore_directories(node, &image, directories);
+    }
+
+    /// Wipes `node`, and rolls other disks back while it copies them.
+    pub(super) fn roll_back_during_resync(&mut self, node: usize, duration: Duration) {
+        self.crash_and_restart(node);
+        self.wipe_disk(node);
+        for other in self
+            .draw_side(node)
+            .into_iter()
+            .chain([self.draw_node()])
+            .filter(|other| *other != node)
+        {
+            let delay = self.rng.draw_micros(1, duration.as_micros() as u64 / 2);
+            self.schedule_fault_step(delay, move |this| {
+                if !this.nodes[other].is_retired {
+                    this.restore_archived_disk(other, &Directory::ALL);
+                }
+            });
+        }
+    }
+
+    /// Wipes each obsolete disk after a random delay, for the whole run.
+    pub(crate) fn supervise_disks(&mut self) {
+        let nodes = Vec::from_iter(
+            (0..self.nodes.len())
+                .filter(|node| !self.nodes[*node].is_retired && self.is_responsive(*node)),
+        );
+        for node in nodes {
+            let status = self.get_replica(node).get_status();
+            match status.readiness {
+                Readiness::Obsolete { .. } if self.rng.draw_percent(50) => {
+                    tracing::debug!(node, "disk: replacing an obsolete one");
+                    self.crash_and_restart(node);
+                    self.wipe_disk(node);
+                }
+                Readiness::Ready if status.peers.iter().all(|peer| peer.state.is_some()) => {
+                    self.nodes[node].may_be_obsolete = false;
+                }
+                _ => {}
+            }
+        }
+        self.schedule_event(SUPERVISION_INTERVAL, Self::supervise_disks);
+    }
+}
