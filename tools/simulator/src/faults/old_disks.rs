@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use recallstore_replica::{Directory, Readiness};
+use recallstore_replica::{Directory, Readiness, Status};
 
 use crate::Simulation;
 use crate::random::Draw;
@@ -68,18 +68,17 @@ impl Simulation {
             (0..self.nodes.len())
                 .filter(|node| !self.nodes[*node].is_retired && self.is_responsive(*node)),
         );
-        for node in nodes {
-            let status = self.get_replica(node).get_status();
-            match status.readiness {
-                Readiness::Obsolete { .. } if self.rng.draw_percent(50) => {
-                    tracing::debug!(node, "disk: replacing an obsolete one");
-                    self.crash_and_restart(node);
-                    self.wipe_disk(node);
-                }
-                Readiness::Ready if status.peers.iter().all(|peer| peer.state.is_some()) => {
-                    self.nodes[node].may_be_obsolete = false;
-                }
-                _ => {}
+        let statuses = Vec::from_iter(nodes.iter().map(|node| self.get_replica(*node).get_status()));
+        let is_obsolete = |status: &&Status| matches!(status.readiness, Readiness::Obsolete { .. });
+        let obsolete_count = statuses.iter().filter(is_obsolete).count();
+        for (node, status) in nodes.into_iter().zip(&statuses) {
+            let unlinked_count = status.peers.iter().filter(|peer| peer.state.is_none()).count();
+            if is_obsolete(&status) && self.rng.draw_percent(50) {
+                tracing::debug!(node, "disk: replacing an obsolete one");
+                self.crash_and_restart(node);
+                self.wipe_disk(node);
+            } else if status.readiness == Readiness::Ready && unlinked_count <= obsolete_count {
+                self.nodes[node].may_be_obsolete = false;
             }
         }
         self.schedule_event(SUPERVISION_INTERVAL, Self::supervise_disks);
