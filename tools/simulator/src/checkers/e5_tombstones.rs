@@ -90,11 +90,14 @@ pub fn check_drop(simulation: &mut Simulation, node: usize, id: EntryId) -> bool
             "node {node} dropped {record:?} before node {other} had held it for the retention"
         );
     }
+    let horizon = observations.tombstones.get_horizon_at(held, Timestamp(u64::MAX));
     for other in
         simulation.list_shard_nodes(node).filter(|other| !simulation.nodes[*other].is_departing)
     {
         let machine = &simulation.nodes[other];
-        for image in machine.archived_images.iter().chain([&machine.disk.lock().image]) {
+        let disk = machine.disk.lock();
+        let images = machine.archived_images.iter().chain([&disk.image]);
+        for image in images.filter(|image| image.get_clean_time() >= horizon) {
             let version = find_revivable_version(simulation, image, record);
             require!(
                 "E5",
@@ -108,16 +111,12 @@ pub fn check_drop(simulation: &mut Simulation, node: usize, id: EntryId) -> bool
     true
 }
 
-/// Returns a version that `image` stores below `delete`, unless that disk is obsolete or also stores
-/// a later delete.
+/// Returns a version that `image` stores below `delete`, unless it also stores a later delete.
 fn find_revivable_version<'a>(
     simulation: &'a Simulation,
     image: &Image,
     delete: &Record,
 ) -> Option<&'a Record> {
-    if image.get_clean_time() <= delete.generation {
-        return None;
-    }
     let get_names = |entry: Entry<'_>| (entry.assistant().to_owned(), entry.id().to_owned());
     let names = get_names(delete.entry.as_entry());
     let entries = image.iter_durable_logs().flat_map(|(_, bytes)| scan_entries(bytes));

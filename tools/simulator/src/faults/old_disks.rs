@@ -68,7 +68,8 @@ impl Simulation {
             (0..self.nodes.len())
                 .filter(|node| !self.nodes[*node].is_retired && self.is_responsive(*node)),
         );
-        let statuses = Vec::from_iter(nodes.iter().map(|node| self.get_replica(*node).get_status()));
+        let statuses =
+            Vec::from_iter(nodes.iter().map(|node| self.get_replica(*node).get_status()));
         let is_obsolete = |status: &&Status| matches!(status.readiness, Readiness::Obsolete { .. });
         let obsolete_count = statuses.iter().filter(is_obsolete).count();
         for (node, status) in nodes.into_iter().zip(&statuses) {
@@ -77,7 +78,9 @@ impl Simulation {
                 tracing::debug!(node, "disk: replacing an obsolete one");
                 self.crash_and_restart(node);
                 self.wipe_disk(node);
-            } else if status.readiness == Readiness::Ready && unlinked_count <= obsolete_count {
+            } else if status.readiness == Readiness::Ready && unlinked_count <= obsolete_count
+                || !self.is_fault_phase && !is_obsolete(&status)
+            {
                 self.nodes[node].may_be_obsolete = false;
             }
         }
