@@ -29,7 +29,7 @@ mod timeline;
 pub use checkers::traffic::check_region_crossings;
 pub use clients::{AttemptIndex, RetryStyle, WriteIndex};
 pub use counters::{Counters, get_count, set_verbose};
-pub use disk::DiskFaults;
+pub use disk::{DiskFaults, Image};
 pub use faults::{Corruption, Fault, LastCopyFault};
 pub use membership::MemberRequest;
 pub use parameters::{FIRST_MEMBERSHIP_SEED, FIRST_SPLIT_SEED, FIRST_TOMBSTONE_SEED, Parameters};

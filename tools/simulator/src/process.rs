@@ -172,6 +172,7 @@ impl Simulation {
         counters::set_context(self.now, Some(member.name));
         tracing::debug!(%incarnation, "process: started");
         let host = Arc::new(SimulatedHost::new(ProcessDisk::new(disk.clone()), self.now));
+        host.set_clocks(self.now, self.nodes[node].clock_offset_nanoseconds);
         match Replica::open(config, Arc::new(host.disk.clone()), host.clone()) {
             _ if host.disk.has_crashed() => {
                 tracing::debug!("process: crashed during recovery");

@@ -82,7 +82,8 @@ pub fn check_drop(simulation: &mut Simulation, node: usize, id: EntryId) -> bool
     {
         return false;
     }
-    for other in 0..simulation.nodes.len() {
+    // An added member started with an empty disk, which may be after the delete's retention began.
+    for other in (0..simulation.nodes.len()).filter(|other| !simulation.nodes[*other].was_added) {
         require!(
             "E5",
             has_arrived_before(simulation, other, id, parameters.settings.tombstone_retention)
@@ -134,7 +135,7 @@ fn find_revivable_version<'a>(
 }
 
 impl Simulation {
-    /// Waits until no log of the converged cluster has one of the present deletes.
+    /// Waits until no log of the converged cluster has one of the present tombstones.
     pub fn check_tombstones_are_dropped(&mut self) {
         let settings = &self.parameters.settings;
         let timeout = 4 * (settings.tombstone_retention + settings.compute_key_lifetime())
@@ -158,7 +159,8 @@ impl Simulation {
         tracing::debug!("check: all tombstones are dropped");
     }
 
-    /// The delete that stands for a lost write stays.
+    /// The delete that stands for a lost write stays. One below a later version is no tombstone, and
+    /// waits for the next purge of the erasure deadline.
     fn find_stored_delete(&self, node: usize, watermark: &VersionVector) -> Option<EntryId> {
         let image = &self.nodes[node].disk.lock().image;
         let entries = image.iter_durable_logs().flat_map(|(_, bytes)| scan_entries(bytes));
@@ -167,7 +169,12 @@ impl Simulation {
                 && entry.assistant() != SYSTEM_ASSISTANT
                 && holds_entry(watermark, *entry)
         });
+        let is_latest = |entry: &Entry<'_>| {
+            let latest = self.model.iter_versions(entry.assistant(), entry.id(), watermark).next();
+            latest.is_some_and(|latest| latest.get_id() == get_entry_id(*entry))
+        };
         deletes
+            .filter(is_latest)
             .map(get_entry_id)
             .find(|id| !self.model.successors.contains(id) && !is_foreign_entry(self, node, *id))
     }

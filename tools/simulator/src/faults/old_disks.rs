@@ -43,6 +43,14 @@ impl Simulation {
         self.restore_directories(node, &image, directories);
     }
 
+    /// Whether replacing the log of `node` could leave old disks that know no current one. They would
+    /// acknowledge writes, and only then learn from an added member that they are obsolete.
+    pub(super) fn may_hide_added_member(&self, node: usize) -> bool {
+        self.is_fault_phase
+            && self.nodes.iter().any(|machine| machine.was_added)
+            && self.list_nodes().any(|other| other != node && self.nodes[other].may_be_obsolete)
+    }
+
     /// Wipes `node`, and rolls other disks back while it copies them.
     pub(super) fn roll_back_during_resync(&mut self, node: usize, duration: Duration) {
         self.crash_and_restart(node);

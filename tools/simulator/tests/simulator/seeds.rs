@@ -4,11 +4,14 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::thread;
 
-use recallstore_simulator::{FIRST_MEMBERSHIP_SEED, FIRST_SPLIT_SEED, Fault, Report, run_seed};
+use recallstore_simulator::{
+    FIRST_MEMBERSHIP_SEED, FIRST_SPLIT_SEED, FIRST_TOMBSTONE_SEED, Fault, Report, run_seed,
+};
 
 const SEED_COUNT: u64 = 400;
 const MEMBERSHIP_SEED_COUNT: u64 = 120;
 const SPLIT_SEED_COUNT: u64 = 50;
+const TOMBSTONE_SEED_COUNT: u64 = 60;
 /// One event message per line. Lines that start with `#` are headings.
 const REQUIRED_EVENTS: &str = include_str!("required-events.txt");
 
@@ -27,6 +30,12 @@ fn fixed_seeds_with_membership_changes_keep_every_promise() {
 fn fixed_seeds_with_splits_keep_every_promise() {
     let seeds = FIRST_SPLIT_SEED..FIRST_SPLIT_SEED + SPLIT_SEED_COUNT;
     check_seeds(seeds, include_str!("required-split-events.txt"), &[]);
+}
+
+#[test]
+fn fixed_seeds_with_dropped_tombstones_keep_every_promise() {
+    let seeds = FIRST_TOMBSTONE_SEED..FIRST_TOMBSTONE_SEED + TOMBSTONE_SEED_COUNT;
+    check_seeds(seeds, include_str!("required-tombstone-events.txt"), &Fault::OLD_DISKS);
 }
 
 /// Uses every core, which would otherwise idle after the short tests have finished.

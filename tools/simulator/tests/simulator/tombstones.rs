@@ -1,0 +1,173 @@
+//! E5: deletes leave the store after their retention, and no returning disk revives a memory.
+
+use std::time::Duration;
+
+use recallstore_model::ErrorCode::NotFound;
+use recallstore_model::ImportOutcome::{self, Created, Deleted};
+use recallstore_model::{Entry, OperationKind};
+use recallstore_replica::{Directory, Readiness, Settings, Worker};
+use recallstore_simulator::{Crash, Image, Parameters, Simulation, get_count};
+
+use crate::compaction::delete_memory;
+use crate::{UNTIL_HEALED, build_text_update, execute_operation, send_attempt};
+
+const RETENTION: Duration = Duration::from_secs(4);
+
+/// Returns a cluster that stores the memory "drink", and has a horizon.
+fn start_with_horizon(region_sizes: &[usize]) -> Simulation {
+    let mut parameters = Parameters::for_script(region_sizes);
+    parameters.settings = Settings {
+        history_retention: Duration::from_secs(1),
+        min_key_lifetime: Duration::from_secs(1),
+        tombstone_retention: RETENTION,
+        ..parameters.settings
+    };
+    parameters.drops_tombstones = true;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.run_for(3 * RETENTION);
+    cluster
+}
+
+fn import_memory(cluster: &mut Simulation, node: usize, id: &str, text: &str) -> ImportOutcome {
+    let import = cluster.begin_import(id, text);
+    send_attempt(cluster, import, node).unwrap().import_outcomes[0]
+}
+
+fn restart_from_image(cluster: &mut Simulation, node: usize, image: &Image, parts: &[Directory]) {
+    cluster.crash_process(node, Crash::Kill);
+    cluster.restore_directories(node, image, parts);
+    cluster.start_process(node);
+}
+
+fn get_readiness(cluster: &Simulation, node: usize) -> Readiness {
+    cluster.get_replica(node).get_status().readiness
+}
+
+#[test]
+fn an_id_can_be_imported_again_once_its_tombstone_is_dropped() {
+    let mut cluster = start_with_horizon(&[2, 1]);
+    delete_memory(&mut cluster, 0, "drink");
+    cluster.run_for(RETENTION);
+    assert_eq!(import_memory(&mut cluster, 1, "drink", "water"), Deleted);
+    cluster.check_tombstones_are_dropped();
+    assert_eq!(import_memory(&mut cluster, 1, "drink", "coffee"), Created);
+    cluster.check_recovery();
+    assert!(cluster.get_text(2, "drink").unwrap().ends_with("coffee"));
+}
+
+#[test]
+fn an_import_stays_live_on_a_replica_that_still_stores_the_tombstone() {
+    let mut cluster = start_with_horizon(&[2, 1]);
+    cluster.starve_worker(2, Worker::Merge, 10 * RETENTION);
+    delete_memory(&mut cluster, 0, "drink");
+    cluster.run_for(6 * RETENTION);
+    assert_eq!(import_memory(&mut cluster, 0, "drink", "coffee"), Created);
+    cluster.run_for(Duration::from_secs(1));
+    assert!(cluster.get_text(2, "drink").unwrap().ends_with("coffee"));
+    cluster.check_recovery();
+}
+
+#[test]
+fn a_partition_of_any_length_keeps_the_tombstones_and_every_disk() {
+    let mut cluster = start_with_horizon(&[2, 2]);
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    delete_memory(&mut cluster, 0, "drink");
+    execute_operation(&mut cluster, 2, build_text_update("drink", "coffee"));
+    cluster.put_memory(2, "food", "rice").unwrap();
+    cluster.run_for(10 * RETENTION);
+    assert_eq!(import_memory(&mut cluster, 0, "drink", "water"), Deleted);
+    cluster.check_recovery();
+    cluster.check_tombstones_are_dropped();
+    assert_eq!(cluster.get_text(2, "drink"), Err(NotFound));
+    assert!(cluster.get_text(0, "food").is_ok());
+}
+
+#[test]
+fn a_snapshot_within_the_retention_rejoins() {
+    let mut cluster = start_with_horizon(&[3]);
+    let snapshot = cluster.copy_disk(2);
+    delete_memory(&mut cluster, 0, "drink");
+    cluster.run_for(RETENTION / 2);
+    restart_from_image(&mut cluster, 2, &snapshot, &Directory::ALL);
+    cluster.check_recovery();
+    cluster.check_tombstones_are_dropped();
+    assert_eq!(cluster.get_text(2, "drink"), Err(NotFound));
+}
+
+#[test]
+fn an_obsolete_disk_is_refused_and_reports_the_entries_that_only_it_holds() {
+    let mut cluster = start_with_horizon(&[3]);
+    cluster.partition_nodes(&[2], UNTIL_HEALED);
+    cluster.put_memory(2, "food", "rice").unwrap_err();
+    let snapshot = cluster.copy_disk(2);
+    cluster.replace_disk(2);
+    cluster.check_recovery();
+    delete_memory(&mut cluster, 0, "drink");
+    cluster.check_tombstones_are_dropped();
+    restart_from_image(&mut cluster, 2, &snapshot, &Directory::ALL);
+    cluster.run_for(RETENTION);
+    let readiness = get_readiness(&cluster, 2);
+    assert!(
+        matches!(readiness, Readiness::Obsolete { unreplicated_entry_count: 1.. }),
+        "{readiness:?}"
+    );
+    cluster.replace_disk(2);
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(2, "drink"), Err(NotFound));
+}
+
+#[test]
+fn a_majority_of_obsolete_disks_does_not_serve_without_the_other_members() {
+    let mut cluster = start_with_horizon(&[3, 2]);
+    let snapshots = [0, 1].map(|node| cluster.copy_disk(node));
+    delete_memory(&mut cluster, 0, "drink");
+    cluster.check_tombstones_are_dropped();
+    cluster.partition_nodes(&[0, 1], UNTIL_HEALED);
+    for (node, snapshot) in snapshots.iter().enumerate() {
+        restart_from_image(&mut cluster, node, snapshot, &Directory::ALL);
+    }
+    cluster.run_for(5 * RETENTION);
+    assert_ne!(get_readiness(&cluster, 0), Readiness::Ready);
+    cluster.heal_network();
+    cluster.run_for(RETENTION);
+    for node in [0, 1] {
+        assert!(matches!(get_readiness(&cluster, node), Readiness::Obsolete { .. }));
+    }
+}
+
+#[test]
+fn old_rows_and_an_old_index_revive_nothing() {
+    for directory in [Directory::Rows, Directory::Index] {
+        let mut cluster = start_with_horizon(&[2]);
+        cluster.compact_nodes(0..2);
+        let snapshot = cluster.copy_disk(1);
+        delete_memory(&mut cluster, 0, "drink");
+        cluster.check_tombstones_are_dropped();
+        restart_from_image(&mut cluster, 1, &snapshot, &[directory]);
+        cluster.check_recovery();
+        assert_eq!(cluster.get_text(1, "drink"), Err(NotFound));
+    }
+}
+
+#[test]
+fn a_write_that_loses_to_an_import_with_a_later_horizon_is_reported() {
+    let mut cluster = start_with_horizon(&[2, 2]);
+    let count = get_count("logging a checkpoint");
+    // The record takes 30 ms to reach the other region.
+    while get_count("logging a checkpoint") == count {
+        cluster.run_for(Duration::from_millis(1));
+    }
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    cluster.run_for(RETENTION);
+    assert_eq!(import_memory(&mut cluster, 0, "food", "rice"), Created);
+    assert_eq!(import_memory(&mut cluster, 2, "food", "rice"), Created);
+    execute_operation(&mut cluster, 2, build_text_update("food", "bread"));
+    cluster.heal_network();
+    cluster.run_for(Duration::from_millis(800));
+    assert!(cluster.get_text(2, "food").unwrap().ends_with("rice"));
+    let conflicts = cluster.list_conflicts(0);
+    let is_update = |entry: Entry<'_>| entry.operation() == OperationKind::Update;
+    assert!(conflicts.iter().any(|each| is_update(each.lost.as_entry())), "{conflicts:?}");
+}
