@@ -6,18 +6,20 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::Instant;
 
 use crate::RUNTIME;
 
 const CHUNK_BYTES: usize = 256 << 10;
-const MAX_QUEUED_CHUNKS: usize = 1024;
+/// The bytes on their way in one direction. With Linux's default send buffer, a TCP connection
+/// carries twice as many in each round trip.
+const WINDOW_BYTES: usize = 2 << 20;
 /// Connections take turns on a shared link after this many bytes.
 const LINK_PACKET_BYTES: usize = 16 << 10;
 
@@ -122,26 +124,28 @@ impl Shared {
         Ok(())
     }
 
-    /// Reads ahead of the writer, so that a delay does not limit the throughput.
+    /// Reads ahead of the writer, so that a delay limits the throughput only as it does with TCP.
     async fn forward_bytes(
         &self,
         mut reader: ReadHalf<'_>,
         mut writer: WriteHalf<'_>,
         byte_count: &AtomicU64,
     ) -> io::Result<()> {
-        let (sender, mut receiver) = mpsc::channel::<(Instant, Bytes)>(MAX_QUEUED_CHUNKS);
+        let window = &Semaphore::new(WINDOW_BYTES);
+        let (sender, mut receiver) = mpsc::unbounded_channel();
         let read_chunks = async move {
             let mut buffer = BytesMut::with_capacity(CHUNK_BYTES);
             while let Ok(1..) = reader.read_buf(&mut buffer).await {
-                let chunk = (Instant::now(), buffer.split().freeze());
-                sender.send(chunk).await.map_err(io::Error::other)?;
+                let permit = window.acquire_many(buffer.len().min(WINDOW_BYTES) as u32).await;
+                let chunk = (Instant::now(), buffer.split().freeze(), permit);
+                sender.send(chunk).map_err(|_| io::ErrorKind::BrokenPipe)?;
                 buffer.reserve(CHUNK_BYTES / 4);
             }
             Ok(())
         };
         let write_chunks = async {
             let mut conditions = self.conditions.subscribe();
-            while let Some((arrival, chunk)) = receiver.recv().await {
+            while let Some((arrival, chunk, _permit)) = receiver.recv().await {
                 let healed = conditions.wait_for(|conditions| !conditions.is_partitioned);
                 let Conditions { one_way_delay: delay, link, .. } =
                     healed.await.map_err(io::Error::other)?.clone();

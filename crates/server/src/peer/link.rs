@@ -8,13 +8,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use parking_lot::{Mutex, RwLock};
 use recallstore_replica::{Channel, Host, Link, MAX_MESSAGE_BYTES, Message, Replica, Worker};
-use tokio::io::{ReadHalf, WriteHalf};
-use tokio::sync::oneshot;
+use tokio::io::{AsyncBufReadExt, ReadHalf, WriteHalf};
+use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
 
+use super::Transport;
 use super::framing::read_message;
-use super::handshake::{Connection, PeerStream, is_disconnection};
+use super::handshake::{Connection, PeerStream, Purpose, is_disconnection};
 use super::outbox::Outbox;
+use super::stripes::StripeReceiver;
 use crate::host::ProcessHost;
 
 /// A message of this size costs about 0.1 ms of CPU, several times a thread hand-off.
@@ -24,14 +26,21 @@ pub(super) const LARGE_MESSAGE_BYTES: usize = 128 << 10;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The delay after stripes could not be opened. The bulk connection carries everything meanwhile.
+const STRIPE_RETRY_DELAY: Duration = Duration::from_secs(10);
+
 static NEXT_LINK_ID: AtomicU64 = AtomicU64::new(1);
 
 type PeerOutbox = Arc<Outbox<WriteHalf<PeerStream>>>;
 
 struct OpenLink {
+    link: Link,
+    /// The id that both ends know from the handshake.
+    handshake_id: u64,
     outboxes: Vec<(Channel, PeerOutbox)>,
-    /// Dropping it ends the link, even if a writer is blocked on a full socket.
-    _close_signal: oneshot::Sender<()>,
+    stripes: Arc<StripeReceiver>,
+    /// Dropping it ends the link and its stripes, even if a writer is blocked on a full socket.
+    close_signal: watch::Sender<()>,
 }
 
 /// The sending ends of the open links.
@@ -88,31 +97,30 @@ impl LinkTable {
 }
 
 /// Reports a link to the replica, and returns after it has been closed and reported as such.
-pub(super) async fn run_link(
-    replica: &Arc<Replica>,
-    host: &Arc<ProcessHost>,
-    connections: [Connection; 2],
-) {
+pub(super) async fn run_link(transport: &Transport, connections: [Connection; 2]) {
+    let Transport { replica, host, .. } = transport;
     let link = Link { peer: connections[0].peer, id: NEXT_LINK_ID.fetch_add(1, Ordering::Relaxed) };
     let handshake_start = connections[0].handshake_start.min(connections[1].handshake_start);
+    let (handshake_id, stripes) = (connections[0].link_id, StripeReceiver::new());
     let mut outboxes = Vec::new();
-    let channels = connections.map(|Connection { channel, stream, .. }| {
+    let channels = connections.map(|Connection { purpose, stream, .. }| {
+        let channel = if purpose == Purpose::Bulk { Channel::Bulk } else { Channel::Control };
         let (reader, writer) = tokio::io::split(stream);
-        let (host, replica) = (host.clone(), replica.clone());
+        let (host, replica, stripes) = (host.clone(), replica.clone(), stripes.clone());
         let outbox = Arc::new(Outbox::new(writer, move || host.wake_worker(Worker::Ship)));
         outboxes.push((channel, outbox.clone()));
         async move {
             tokio::select! {
-                result = receive_messages(replica, link, channel, reader) => result,
+                result = receive_messages(replica, link, channel, reader, &stripes) => result,
                 result = outbox.run_task(KEEPALIVE_INTERVAL) => Ok(result?),
             }
         }
     });
-    let (close_signal, closed) = oneshot::channel();
-    host.links
-        .links_by_id
-        .write()
-        .insert(link.id, OpenLink { outboxes, _close_signal: close_signal });
+    let bulk = outboxes.iter().find(|(channel, _)| *channel == Channel::Bulk);
+    let bulk = bulk.expect("the connections complement each other").1.clone();
+    let (close_signal, mut closed) = watch::channel(());
+    let open_link = OpenLink { link, handshake_id, outboxes, stripes, close_signal };
+    host.links.links_by_id.write().insert(link.id, open_link);
     replica.handle_connect(link);
 
     // The replica takes what arrives on a new link as current. After a pause between the
@@ -123,7 +131,8 @@ pub(super) async fn run_link(
         tracing::info!("connected to {}", link.peer);
         let mut tasks = JoinSet::from_iter(channels);
         tokio::select! {
-            _ = closed => Ok(()),
+            _ = closed.changed() => Ok(()),
+            error = stripe_on_demand(transport, link, handshake_id, &bulk) => Err(error),
             Some(Ok(result)) = tasks.join_next() => result,
         }
     };
@@ -136,6 +145,61 @@ pub(super) async fn run_link(
     }
 }
 
+/// Opens stripes whenever one connection limits `bulk`. It returns only the error of a stripe.
+async fn stripe_on_demand(
+    transport: &Transport,
+    link: Link,
+    handshake_id: u64,
+    bulk: &PeerOutbox,
+) -> anyhow::Error {
+    let needs_stripes = || bulk.count_queued_bytes() > 0 && transport.is_remote(link.peer);
+    loop {
+        bulk.stripes.wait_for_demand(needs_stripes).await;
+        match transport.dial_stripes(link.peer, handshake_id).await {
+            Ok(streams) => {
+                tracing::info!("sending to {} over {} more connections", link.peer, streams.len());
+                if let Err(error) =
+                    bulk.stripes.run_stripes(streams, bulk.stripes.wait_until_idle()).await
+                {
+                    return error.into();
+                }
+            }
+            Err(error) => {
+                tracing::warn!("cannot open more connections to {}: {error:#}", link.peer);
+                tokio::time::sleep(STRIPE_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+/// Reads the stripe with `index` for the link that `connection` names, if that link is open.
+pub(super) async fn accept_stripe(
+    replica: &Replica,
+    host: &ProcessHost,
+    Connection { mut stream, peer, link_id, .. }: Connection,
+    index: u8,
+) {
+    let found = (host.links.links_by_id.read().values())
+        .find(|open| open.link.peer == peer && open.handshake_id == link_id)
+        .map(|open| (open.link, open.stripes.clone(), open.close_signal.subscribe()));
+    let Some((link, stripes, mut closed)) = found else { return };
+    let report_progress = || replica.handle_partial_message(link, Channel::Bulk);
+    let read_stripe = async {
+        // A dialer drops all stripes unused if one of their handshakes fails.
+        if stream.fill_buf().await.is_ok_and(|bytes| !bytes.is_empty()) {
+            stripes.read_stripe(index, stream, report_progress).await?;
+        }
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        _ = closed.changed() => {}
+        result = read_stripe => if let Err(error) = result {
+            tracing::warn!("a further connection from {peer} failed: {error:#}");
+            host.links.close_link(link);
+        }
+    }
+}
+
 /// A large message is handled on another thread while the next one is decrypted on this one.
 /// Only one is in progress at a time, which preserves the order.
 async fn receive_messages(
@@ -143,12 +207,14 @@ async fn receive_messages(
     link: Link,
     channel: Channel,
     mut reader: ReadHalf<PeerStream>,
+    stripes: &StripeReceiver,
 ) -> Result<()> {
     let mut in_progress: Option<JoinHandle<Result<()>>> = None;
     loop {
         let previous = in_progress.take();
         let report_progress = || replica.handle_partial_message(link, channel);
         let read = read_message(&mut reader, MAX_MESSAGE_BYTES, IDLE_TIMEOUT, report_progress);
+        let read = async { stripes.resolve_message(read.await?).await };
         let (bytes, ()) = tokio::try_join!(
             async { read.await.with_context(|| format!("cannot read the {channel:?} channel")) },
             async { if let Some(task) = previous { task.await? } else { Ok(()) } },

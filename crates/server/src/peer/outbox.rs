@@ -18,6 +18,7 @@ use tokio::time::timeout;
 
 use super::framing::MessageWriter;
 use super::link::LARGE_MESSAGE_BYTES;
+use super::stripes::StripeSender;
 
 /// Several reads of the log. The socket's buffer, not this queue, covers the round trip.
 const CONGESTED_BYTES: usize = 4 << 20;
@@ -30,6 +31,7 @@ struct MessageQueue {
 }
 
 pub(super) struct Outbox<W> {
+    pub stripes: StripeSender,
     queue: Mutex<MessageQueue>,
     /// Called when `is_congested` becomes false, while `queue` is locked.
     signal_room: Box<dyn Fn() + Send + Sync>,
@@ -43,6 +45,7 @@ impl<W: AsyncWrite + Unpin> Outbox<W> {
     pub fn new(stream: W, signal_room: impl Fn() + Send + Sync + 'static) -> Self {
         let writer = MessageWriter::new(stream).into();
         Self {
+            stripes: StripeSender::default(),
             queue: Mutex::default(),
             signal_room: Box::new(signal_room),
             writer,
@@ -92,11 +95,15 @@ impl<W: AsyncWrite + Unpin> Outbox<W> {
                 writer.append_message(&[], &[]).await?;
             }
             while let Some((head, payload)) = self.pop_message() {
-                writer.append_message(&head, &payload).await?;
-                if payload.len() >= LARGE_MESSAGE_BYTES {
-                    // Other connections wait for the encryption of one message at most.
-                    tokio::task::yield_now().await;
+                if payload.len() < LARGE_MESSAGE_BYTES {
+                    writer.append_message(&head, &payload).await?;
+                    continue;
                 }
+                let (head, payload) = self.stripes.route_message((head, payload)).await;
+                writer.append_message(&head, &payload).await?;
+                writer.flush().await?;
+                // Other connections wait for the encryption of one message at most.
+                tokio::task::yield_now().await;
             }
             writer.flush().await?;
         }
