@@ -32,7 +32,7 @@ pub struct ProtocolSettings {
     pub stream_window_bytes: u64,
     /// A replica that lacks more entries than this is replaying a backlog.
     pub replay_entry_count: u64,
-    /// Further window bytes during a replay, which the origins share by their missing entries.
+    /// Further window bytes during a replay, which the lagging origins share with one window.
     pub replay_window_bytes: u64,
     /// Bytes of recently committed frames that are shipped without reading the log.
     pub recent_frame_bytes: u64,

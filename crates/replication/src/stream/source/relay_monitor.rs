@@ -3,6 +3,9 @@
 //! A slow relay looks like a slow link between the regions, on which a second stream would only
 //! repeat the first. So a replica that keeps waiting for its relay probes another source, briefly
 //! and with a small window, and keeps that source only if it is much faster (journal/slow-links.md).
+//!
+//! A relay with a slow disk or CPU says so in its heartbeats. A replica that is mostly idle meanwhile
+//! replaces it without a probe (journal/striped-catch-up.md).
 
 use std::time::Duration;
 
@@ -11,6 +14,8 @@ use recallstore_model::{ReplicaName, Sequence};
 const MEASUREMENT_DURATION: Duration = Duration::from_secs(2);
 /// A backlog that will have arrived within this time is not worth a probe.
 const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(40);
+/// A backlog that will have arrived within this time is not worth replacing an apply-bound relay.
+const MAX_APPLY_BOUND_DURATION: Duration = Duration::from_secs(4);
 const PROBE_DURATION: Duration = Duration::from_secs(1);
 /// The window of a probe holds what the relay delivers in this time.
 const PROBE_WINDOW_DURATION: Duration = Duration::from_millis(500);
@@ -28,6 +33,10 @@ pub(crate) struct StreamSample {
     pub relay: Option<ReplicaName>,
     /// Whether this replica has accepted all that its source has reported.
     pub is_source_exhausted: bool,
+    /// Whether the relay reports that it receives a backlog faster than it applies it.
+    pub is_relay_apply_bound: bool,
+    /// Whether this replica is committing or flushing a backlog of any origin.
+    pub is_applying_backlog: bool,
     /// Whether the excluded relay has replaced a relay itself, and lacks no entry.
     pub is_excluded_relay_a_replacement: bool,
     pub accepted: Sequence,
@@ -36,6 +45,14 @@ pub(crate) struct StreamSample {
     pub accepted_bytes: u64,
     /// The entries of all origins that this replica lacks.
     pub missing_count: u64,
+}
+
+/// Counts the samples of one measurement.
+#[derive(Default)]
+struct SampleCounts {
+    total: u32,
+    /// In these, the relay had a queue and this replica had nothing to apply.
+    starved: u32,
 }
 
 struct Probe {
@@ -49,6 +66,7 @@ struct Probe {
 #[derive(Default)]
 pub(crate) struct RelayMonitor {
     measurement_start: Option<StreamSample>,
+    counts: SampleCounts,
     probe: Option<Probe>,
     /// Present after a failed probe, until the stream has caught up and the time has passed.
     next_probe_at: Option<Duration>,
@@ -87,13 +105,28 @@ impl RelayMonitor {
         // A relay that has delivered what was missing at the start is not far behind.
         self.measurement_start
             .take_if(|start| start.relay != sample.relay || sample.accepted >= start.offered);
+        if self.measurement_start.is_none() {
+            self.counts = SampleCounts::default();
+        }
         let start = *self.measurement_start.get_or_insert(sample);
-        if sample.time >= start.time + MEASUREMENT_DURATION
-            && sample.accepted_bytes > start.accepted_bytes
-            && sample.is_source_exhausted
+        self.counts.total += 1;
+        self.counts.starved +=
+            u32::from(sample.is_relay_apply_bound && !sample.is_applying_backlog);
+        if sample.time < start.time + MEASUREMENT_DURATION
+            || sample.accepted_bytes <= start.accepted_bytes
+            || !sample.is_source_exhausted
         {
-            self.measurement_start = None;
-            self.probe = may_probe.then(|| plan_probe(start, sample)).flatten();
+            return;
+        }
+        self.measurement_start = None;
+        // This replica is then at least twice as fast as its relay.
+        let is_starved = 2 * self.counts.starved > self.counts.total;
+        match sample.relay {
+            Some(relay) if is_starved && !ends_within(start, sample, MAX_APPLY_BOUND_DURATION) => {
+                tracing::info!(%relay, "replacing a relay that applies slowly");
+                self.exclusion = Some((relay, sample.time + EXCLUSION_DURATION));
+            }
+            _ => self.probe = may_probe.then(|| plan_probe(start, sample)).flatten(),
         }
     }
 
@@ -111,13 +144,19 @@ impl RelayMonitor {
     }
 }
 
+/// Whether the backlog ends within `duration`, if it keeps shrinking as from `start` to `end`.
+fn ends_within(start: StreamSample, end: StreamSample, duration: Duration) -> bool {
+    let drained_count = start.missing_count.saturating_sub(end.missing_count);
+    let factor = duration.div_duration_f64(end.time - start.time);
+    (drained_count as f64 * factor).ceil() as u64 >= end.missing_count
+}
+
 /// Returns a probe, unless the backlog shrank fast enough between `start` and `end`.
 fn plan_probe(start: StreamSample, end: StreamSample) -> Option<Probe> {
     let scale_count = |count: u64, duration: Duration| {
         (count as f64 * duration.div_duration_f64(end.time - start.time)).ceil() as u64
     };
-    let drained_count = start.missing_count.saturating_sub(end.missing_count);
-    if scale_count(drained_count, MAX_CATCH_UP_DURATION) >= end.missing_count {
+    if ends_within(start, end, MAX_CATCH_UP_DURATION) {
         return None;
     }
     let byte_count = end.accepted_bytes - start.accepted_bytes;
