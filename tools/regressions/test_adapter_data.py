@@ -11,6 +11,7 @@ from langchain_core.embeddings import DeterministicFakeEmbedding
 from recallstore.langchain import RecallVectorStore
 from recallstore.langgraph import RecallStore
 from recallstore.mem0 import RecallMem0Store
+from recallstore.mem0._layout import build_locator_assistant
 from tools.regressions.known_issues import check_promise
 from tools.regressions.python_client import open_python_client
 from tools.regressions.support import DIMENSION, run_cli
@@ -92,7 +93,7 @@ async def test_mem0_memory_that_is_added_during_export_is_addressable(
     output += (await process.communicate())[0]
     if appends_locators:
         await module_cluster.wait_until_replicated()
-        arguments = module_cluster.replicas[0], "export", f"--assistant={prefix}locators"
+        arguments = module_cluster.replicas[0], "export", f"--prefix={prefix}locators"
         output += (await module_cluster.run_until_success(*arguments)).encode()
     lines = output.decode().splitlines(keepends=True)
     late_lines = [line for line in lines if '"late"' in line]
@@ -106,11 +107,14 @@ async def test_mem0_memory_that_is_added_during_export_is_addressable(
 @pytest.mark.parametrize("layout", ["", "entities/"])
 async def test_export_derives_only_missing_mem0_locators(module_cluster, client, layout):
     prefix = f"mem0/derived-{len(layout)}/{layout}"
-    partition, locators = prefix + "memories/user_id/ada", prefix + "locators"
+    partition = prefix + "memories/user_id/ada"
     fields = {"text": partition, "metadata": {"partition": partition}, "embedding": None}
-    client.put_memory(locators, "located", **fields)
-    for id in ("located", "missing"):
+    locators = {id: build_locator_assistant(prefix, id) for id in ("located", "missing")}
+    locators["legacy"] = prefix + "locators"
+    for id, assistant in locators.items():
         client.put_memory(partition, id, "tea")
+        if id != "missing":
+            client.put_memory(assistant, id, **fields)
     await module_cluster.wait_until_replicated()
 
     async def export_locators(*options):
@@ -118,13 +122,14 @@ async def test_export_derives_only_missing_mem0_locators(module_cluster, client,
             module_cluster.replicas[0], "export", *options
         )
         records = map(json.loads, output.splitlines())
-        return [
-            (record["id"], {key: record[key] for key in fields})
+        return sorted(
+            (record["id"], record["assistant"], {key: record[key] for key in fields})
             for record in records
-            if record["assistant"] == locators
-        ]
+            if record["assistant"] != partition
+        )
 
-    expected = [("located", fields), ("missing", fields)]
+    expected = sorted((id, assistant, fields) for id, assistant in locators.items())
     assert await export_locators(f"--prefix={prefix}") == expected
-    assert await export_locators(f"--assistant={partition}", f"--assistant={locators}") == expected
+    options = [f"--assistant={name}" for name in (partition, *locators.values())]
+    assert await export_locators(*options) == expected
     assert await export_locators(f"--prefix={prefix}memories/") == []

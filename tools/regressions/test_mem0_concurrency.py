@@ -11,7 +11,7 @@ from clients.python.tests.test_mem0 import install_scripted_models
 from recallstore import Prefix, RecallstoreError
 from recallstore.mem0 import register_provider
 from recallstore.mem0._entity_links import plan_link_removal
-from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.known_issues import check_promise
 from tools.regressions.partitions import partition_regions, wait_for_later_time
 from tools.regressions.python_client import open_python_client
 from tools.regressions.support import DIMENSION, ApiClient
@@ -143,8 +143,10 @@ def add_fact(monkeypatch):
 
 
 def list_links(memory):
-    [[entity]] = memory.entity_store.list(SCOPE)
-    return sorted(entity.payload["linked_memory_ids"])
+    """A link that was added in a partition is also in an entity record of its own."""
+    [entities] = memory.entity_store.list(SCOPE)
+    assert {entity.payload["data"] for entity in entities} == {"Oslo"}
+    return sorted({id for entity in entities for id in entity.payload["linked_memory_ids"]})
 
 
 async def test_concurrent_adds_keep_their_entity_links(module_cluster, memories, add_fact):
@@ -231,13 +233,46 @@ async def test_delete_during_a_removal_of_the_other_link_removes_entity(
     assert not has_stored_entity(memory)
 
 
-@mark_known_issue("the delete of an entity wins over the update that adds a link")
 async def test_removal_of_last_link_keeps_link_of_concurrent_add(
     module_cluster, memories, add_fact
 ):
     removed_id = add_fact(memories[0], "In Oslo")
     async with partition_regions(module_cluster):
-        add_fact(memories[1], "Works in Oslo")
+        added_id = add_fact(memories[1], "Works in Oslo")
         memories[0].delete(removed_id)
-    with check_promise():
-        assert memories[0].entity_store.list(SCOPE) != [[]]
+    assert list_links(memories[0]) == [added_id]
+    memories[0].delete(added_id)
+    assert not has_stored_entity(memories[0])
+
+
+async def test_removal_of_last_link_keeps_link_of_add_after_its_plan(
+    memories, add_fact, monkeypatch
+):
+    memory, added_ids = memories[0], []
+    removed_id = add_fact(memory, "In Oslo")
+
+    def add_after_plan(entity, memory_id):
+        if not added_ids:
+            added_ids.append(contextvars.Context().run(add_fact, memory, "Works in Oslo"))
+        return plan_link_removal(entity, memory_id)
+
+    monkeypatch.setattr("recallstore.mem0._store.plan_link_removal", add_after_plan)
+    memory.delete(removed_id)
+    [[entity]] = memory.entity_store.list(SCOPE)
+    assert entity.payload["linked_memory_ids"] == added_ids
+
+
+async def test_add_keeps_its_link_if_the_entity_is_deleted_after_its_search(
+    memories, add_fact, monkeypatch
+):
+    memory = memories[0]
+    removed_id = add_fact(memory, "In Oslo")
+    update_entity = memory.entity_store.update
+
+    def delete_before_update(**arguments):
+        contextvars.Context().run(memory.delete, removed_id)
+        update_entity(**arguments)
+
+    monkeypatch.setattr(memory.entity_store, "update", delete_before_update)
+    added_id = add_fact(memory, "Works in Oslo")
+    assert list_links(memory) == [added_id]

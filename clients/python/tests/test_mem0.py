@@ -365,9 +365,35 @@ def test_locator_of_a_failed_insert_is_harmless(store):
     assert store.get("m").payload == {"user_id": "u2"}
 
 
+def test_locators_are_spread_over_assistants(store, client):
+    ids = [str(index) for index in range(40)]
+    store.insert([VECTOR] * len(ids), [{"user_id": "u1"}] * len(ids), ids)
+    prefix = f"mem0/{store.collection_name}/"
+    assert len(list(client.list_assistants(prefix + "locators/"))) > 20
+    assert all(map(RecallMem0Store(client, store.collection_name).get, ids))
+    assert store.erase_user("u1").reference_count == len(ids)
+    assert list(client.list_assistants(prefix)) == []
+
+
+def test_locators_of_release_0_4_0_are_read_and_removed(store, client):
+    prefix = f"mem0/{store.collection_name}/"
+    partition = prefix + "memories/user_id/u1"
+    for id in ("deleted", "erased"):
+        locator = Put(id, partition, metadata={"partition": partition}, embedding=None)
+        client.write_batch(prefix + "locators", [locator])
+        client.put_memory(partition, id, "tea", metadata={"user_id": "u1"}, embedding=VECTOR)
+    store.update("deleted", VECTOR, {"user_id": "u1", "data": "coffee"})
+    assert store.get("deleted").payload["data"] == "coffee"
+    store.delete("deleted")
+    assert [each.id for each in client.list_memories(Prefix(prefix))] == ["erased"] * 2
+    store.erase_user("u1")
+    assert list(client.list_assistants(prefix)) == []
+
+
 def test_memory_whose_locator_has_not_arrived_is_deleted(memory, client, assistant):
     memory.add("text", user_id="u1", infer=False)
-    client.erase_assistant(f"mem0/{assistant}/locators")
+    [locators] = client.list_assistants(f"mem0/{assistant}/locators")
+    client.erase_assistant(locators)
     memory.delete_all(user_id="u1")
     assert memory.vector_store.list() == [[]]
 

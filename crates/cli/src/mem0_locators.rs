@@ -1,7 +1,8 @@
 //! Derives the locators that an export of the Python client's mem0 collections would lack.
 //!
-//! The adapter finds a memory by its id through the assistant `locators`. That name precedes
-//! `memories/`, so its snapshot lacks the locator of a memory that is added during the export.
+//! The adapter finds a memory by its id through an assistant `locators/NN`, or `locators` before
+//! release 0.5.0. Those names precede `memories/`, so their snapshots lack the locator of a memory
+//! that is added during the export.
 
 use std::borrow::Cow;
 use std::io;
@@ -10,6 +11,9 @@ use recallstore_client::api::{AssistantSelection, ExportRequest, Memory};
 use recallstore_model::hash_parts;
 
 use crate::import::disk_map::DiskMap;
+
+/// The adapter has the same number and hash.
+const LOCATOR_ASSISTANT_COUNT: u32 = 64;
 
 #[derive(Default)]
 pub struct ExportedLocators {
@@ -34,10 +38,14 @@ impl ExportedLocators {
         request: &ExportRequest,
         memory: &Memory<'static>,
     ) -> io::Result<Option<Memory<'static>>> {
-        let Some(locators) = find_locator_assistant(&memory.assistant) else { return Ok(None) };
-        if !is_selected(request, &locators)
+        let Some((prefix, name)) = split_layout_prefix(&memory.assistant) else { return Ok(None) };
+        let is_locator = name == "locators" || name.starts_with("locators/");
+        let index = crc32fast::hash(memory.id.as_bytes()) % LOCATOR_ASSISTANT_COUNT;
+        let locators = format!("{prefix}locators/{index:02}");
+        if !is_locator && !name.starts_with("memories/")
+            || !is_selected(request, &locators)
             || self.record_locator(&locators, &memory.id)?
-            || locators == memory.assistant
+            || is_locator
         {
             return Ok(None);
         }
@@ -62,12 +70,11 @@ impl ExportedLocators {
     }
 }
 
-/// Returns `None` unless `assistant` holds memories or locators of a collection or its entities.
-fn find_locator_assistant(assistant: &str) -> Option<String> {
+/// Splits `assistant` after the prefix of a collection or of its entities, if it has one.
+fn split_layout_prefix(assistant: &str) -> Option<(&str, &str)> {
     let (_collection, name) = assistant.strip_prefix("mem0/")?.split_once('/')?;
     let name = name.strip_prefix("entities/").unwrap_or(name);
-    let prefix = assistant.strip_suffix(name)?;
-    (name == "locators" || name.starts_with("memories/")).then(|| format!("{prefix}locators"))
+    Some((assistant.strip_suffix(name)?, name))
 }
 
 fn is_selected(request: &ExportRequest, assistant: &str) -> bool {

@@ -18,7 +18,7 @@ from recallstore import Client
 from recallstore._cancellation import propagate_cancellation
 from recallstore._partial_writes import report_lost_write
 from recallstore.mem0._bulk_deletes import report_incomplete_delete
-from recallstore.mem0._entity_links import record_unlinked_id
+from recallstore.mem0._entity_links import record_embedder, record_unlinked_id
 from recallstore.mem0._failed_inserts import report_failed_inserts
 from recallstore.mem0._migration import copy_memories
 from recallstore.mem0._payloads import record_requested_keys
@@ -74,18 +74,23 @@ def register_provider() -> None:
     wrap_write_methods()
 
 
-def wrap_method(name: str, create_context: Callable[..., AbstractContextManager[None]]) -> None:
+def wrap_method(
+    name: str,
+    create_context: Callable[..., AbstractContextManager[None]],
+    *,
+    passes_self: bool = False,
+) -> None:
     """Runs the method `name` of both of mem0's classes in a context that gets its arguments."""
     blocking_method, async_method = getattr(Memory, name), getattr(AsyncMemory, name)
 
     @functools.wraps(blocking_method)
     def run_blocking_call(self: object, *args: object, **kwargs: object) -> object:
-        with create_context(*args, **kwargs):
+        with create_context(*[self] * passes_self, *args, **kwargs):
             return blocking_method(self, *args, **kwargs)
 
     @functools.wraps(async_method)
     async def run_async_call(self: object, *args: object, **kwargs: object) -> object:
-        with create_context(*args, **kwargs):
+        with create_context(*[self] * passes_self, *args, **kwargs):
             return await async_method(self, *args, **kwargs)
 
     setattr(Memory, name, run_blocking_call)
@@ -119,6 +124,8 @@ def wrap_write_methods() -> None:
     """The wrappers affect no other provider."""
     wrap_method("add", report_failed_inserts)
     wrap_method("update", record_requested_keys)
+    for name in ("add", "update"):
+        wrap_method(name, record_embedder, passes_self=True)
     wrap_method("delete_all", report_incomplete_delete)
     # These methods catch the errors of some requests.
     for name in ("add", "search", "update", "delete", "delete_all"):

@@ -2,9 +2,10 @@
 
 | Assistant, after `mem0/COLLECTION/` | Content |
 | `memories/KEY/VALUE` | The memories whose first scope key is KEY: a partition |
-| `locators` | For each memory id, the name of its partition |
+| `locators/NN` | For each memory id with that hash, the name of its partition |
+| `locators` | The same for the memories that releases before 0.5.0 added |
 | `partitions/KEY/VALUE` | The names of the other partitions that have had this scope value |
-| `entities/...` | The same three for the entities that mem0 extracts from the memories |
+| `entities/...` | The same for the entities that mem0 extracts from the memories |
 
 Locators and partition names are the references of a memory. They are written before it, so that an
 erasure which removes the memory can list them. They are written again after it, at the memory's own
@@ -13,6 +14,7 @@ time, and an erasure deletes them at the time of its erase. So they survive if t
 
 import itertools
 import logging
+import zlib
 from collections import OrderedDict, defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple
@@ -28,9 +30,10 @@ from recallstore import (
     RefusedError,
     Scope,
     SessionWriteLostError,
+    Update,
 )
 from recallstore._adapter_reads import create_update_reader
-from recallstore._batches import write_at_time, write_operations
+from recallstore._batches import write_at_time, write_groups, write_operations
 from recallstore._inputs import JsonObject
 from recallstore._limits import MAX_NAMED_ASSISTANTS
 from recallstore._locks import ProcessLocalLock
@@ -40,6 +43,8 @@ from recallstore.mem0._filters import SCOPE_KEYS, get_required_value
 ROOT_PREFIX = "mem0/"
 ENTITY_COLLECTION_SUFFIX = "_entities"
 MAX_RECENT_RESULTS = 20_000
+LOCATOR_ASSISTANT_COUNT = 64
+"""A shard split cannot divide one assistant. `recallstore export` has the same number and hash."""
 
 
 class PartitionErasure(NamedTuple):
@@ -56,6 +61,10 @@ def list_scopes(fields: JsonObject) -> list[str]:
 
 def build_prefix(collection_name: str) -> str:
     return f"{ROOT_PREFIX}{quote(collection_name, safe='')}/"
+
+
+def build_locator_assistant(prefix: str, id: str) -> str:
+    return f"{prefix}locators/{zlib.crc32(id.encode()) % LOCATOR_ASSISTANT_COUNT:02}"
 
 
 def list_collections(client: Client) -> list[str]:
@@ -104,7 +113,7 @@ class Layout:
         self._prefix = prefix
         self._memories_prefix = self._prefix + "memories/"
         self._partitions_prefix = self._prefix + "partitions/"
-        self._locators = self._prefix + "locators"
+        self._legacy_locators = self._prefix + "locators"
         self._recent_results: OrderedDict[str, str] = OrderedDict()
         self._lock = ProcessLocalLock()
 
@@ -116,7 +125,8 @@ class Layout:
         references: dict[str, dict[str, Put]] = defaultdict(dict)
         for id, payload in payloads.items():
             name = self.get_partition(payload)
-            references[self._locators][id] = build_reference(id, name, name)
+            locators = build_locator_assistant(self._prefix, id)
+            references[locators][id] = build_reference(id, name, name)
             for scope in list_scopes(payload)[1:]:
                 references[self._partitions_prefix + scope][name] = build_reference(name, "", name)
         return {assistant: list(puts.values()) for assistant, puts in references.items()}
@@ -148,14 +158,16 @@ class Layout:
     def delete_locator(self, id: str) -> None:
         """A locator without its memory is harmless, so a failure is only logged."""
         try:
-            self._client.delete_memory(self._locators, id)
+            self._client.delete_memory(build_locator_assistant(self._prefix, id), id)
+            if self._client.get_memory(self._legacy_locators, id):
+                self._client.delete_memory(self._legacy_locators, id)
         except RecallstoreError as error:
             logging.getLogger("recallstore").info("the locator of %r remains: %s", id, error)
 
-    def try_delete_record(self, memory: Memory) -> None:
+    def try_delete_record(self, memory: Memory, batch: list[Update | Delete]) -> None:
         """Runs within a read, which must also succeed with a read key or while writes fail."""
         try:
-            self._client.delete_memory(memory.assistant, memory.id)
+            write_groups(self._client, memory.assistant, [batch])
         except SessionWriteLostError:
             # The session reports a lost write only once.
             raise
@@ -175,7 +187,8 @@ class Layout:
 
     def find_memory(self, id: str, *, for_update: bool = True) -> Memory | None:
         client = self._update_reader if for_update else self._client
-        locator = client.get_memory(self._locators, id)
+        assistants = build_locator_assistant(self._prefix, id), self._legacy_locators
+        locator = next(filter(None, (client.get_memory(each, id) for each in assistants)), None)
         partition = locator.text if locator else self._recent_results.get(id)
         return client.get_memory(partition, id, include_embedding=True) if partition else None
 
@@ -210,8 +223,10 @@ class Layout:
             for reference in reader.list_memories(names, filter=filter):
                 if reference.id == partition:
                     deleted_count += delete_ids(reference.assistant, [partition])
-        locators = reader.list_memories(self._locators, filter={**filter, "$text": partition})
-        return deleted_count + delete_ids(self._locators, [locator.id for locator in locators])
+        scope, ids = Prefix(self._legacy_locators), defaultdict(list)
+        for locator in reader.list_memories(scope, filter={**filter, "$text": partition}):
+            ids[locator.assistant].append(locator.id)
+        return deleted_count + sum(itertools.starmap(delete_ids, ids.items()))
 
     def erase_collection(self, reader: Client) -> list[PartitionErasure]:
         """Erases all assistants, including those of the entities."""

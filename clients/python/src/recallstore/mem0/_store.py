@@ -1,10 +1,11 @@
 """mem0's vector store interface."""
 
 import builtins
+import contextlib
 import uuid
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar
 
 from mem0.vector_stores.base import VectorStoreBase
@@ -15,7 +16,7 @@ from recallstore._adapter_reads import (
     list_newest_memories,
     wait_for_all_members,
 )
-from recallstore._batches import write_operations, write_puts
+from recallstore._batches import write_groups, write_operations, write_puts
 from recallstore._inputs import JsonObject
 from recallstore._keywords import convert_to_keywords
 from recallstore._limits import MAX_K
@@ -23,8 +24,12 @@ from recallstore._partial_writes import report_partial_writes
 from recallstore._write_times import WriteTime
 from recallstore.mem0._bulk_deletes import current_bulk_delete
 from recallstore.mem0._entity_links import (
+    build_separate_entity,
+    embed_entity,
     is_unlinked,
+    list_new_links,
     merge_link_keys,
+    plan_entity_delete,
     plan_link_removal,
     split_new_links,
     unlinked_id,
@@ -225,6 +230,10 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         keys = None if self._get_entity_owner() else requested_keys.get()
         if payload is not None and self._get_entity_owner():
             payload = split_new_links(payload, vector_id)
+            if list_new_links(payload) and (embed := embed_entity.get()):
+                if not self._try_add_links(vector_id, payload):
+                    self.insert([embed(payload["data"])], [build_separate_entity(payload)])
+                return
         for attempt_number in range(1, MAX_UPDATE_ATTEMPTS + 1):
             if (memory := self._find_memory(vector_id)) is None:
                 raise ValueError(f"there is no memory with id {vector_id!r}")
@@ -305,21 +314,45 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         if not self._get_entity_owner() or (memory_id := unlinked_id.get()) is None:
             return False
         for layout in self._open_layouts():
-            if entity := layout.find_memory(entity_id):
-                operation = plan_link_removal(entity, memory_id)
-                write_operations(self._client, entity.assistant, [operation])
-                if isinstance(operation, Delete):
-                    layout.delete_locator(entity_id)
-                elif patched := self._client.get_memory(entity.assistant, entity_id):
-                    self._remove_unlinked(layout, [patched])
+            for attempt_number in range(1, MAX_UPDATE_ATTEMPTS + 1):
+                try:
+                    self._remove_link(layout, entity_id, memory_id)
+                    break
+                except PreconditionFailedError:
+                    if attempt_number == MAX_UPDATE_ATTEMPTS:
+                        raise
         return True
+
+    def _remove_link(self, layout: Layout, entity_id: str, memory_id: str) -> None:
+        if entity := layout.find_memory(entity_id):
+            batch = plan_link_removal(entity, memory_id)
+            write_groups(self._client, entity.assistant, [batch])
+            if isinstance(batch[-1], Delete):
+                layout.delete_locator(entity_id)
+            elif patched := self._client.get_memory(entity.assistant, entity_id):
+                self._remove_unlinked(layout, [patched])
+
+    def _try_add_links(self, entity_id: str, payload: JsonObject) -> bool:
+        """Returns whether the entity has got the new links, and no concurrent delete can win."""
+        for _ in range(MAX_UPDATE_ATTEMPTS):
+            if (entity := self._find_memory(entity_id)) is None:
+                break
+            update = replace(plan_update(entity, None, payload, None), if_match=entity.etag)
+            with contextlib.suppress(PreconditionFailedError):
+                write_operations(self._client, entity.assistant, [update])
+                response = self._client.search_memories(
+                    entity.assistant, embedding=entity.embedding, k=1
+                )
+                # An acknowledged delete has two copies, so one unreached member cannot hide it.
+                return len(response.unreached_replicas) < 2
+        return False
 
     def _remove_unlinked(self, layout: Layout, memories: Sequence[M]) -> builtins.list[M]:
         """Returns `memories` without the entities that have no link, and tries to delete those."""
         remaining = []
         for memory in memories:
             if self._get_entity_owner() and is_unlinked(memory):
-                layout.try_delete_record(memory)
+                layout.try_delete_record(memory, plan_entity_delete(memory))
             else:
                 remaining.append(memory)
         return remaining
