@@ -16,6 +16,8 @@ const DIAL_INTERVAL: Duration = Duration::from_millis(150);
 
 pub struct Network {
     connections: BTreeMap<u64, Connection>,
+    /// The connections that have ended since the last tick began, for the checkers of that tick.
+    pub ended_connections: BTreeMap<u64, Connection>,
     connection_count: u64,
     /// Indexed by sender, then receiver.
     blocked_until: Vec<Vec<Duration>>,
@@ -79,6 +81,7 @@ impl Network {
     pub fn new(node_count: usize) -> Self {
         Self {
             connections: BTreeMap::new(),
+            ended_connections: BTreeMap::new(),
             connection_count: 0,
             blocked_until: vec![vec![Duration::ZERO; node_count]; node_count],
             region_link: SharedLink::default(),
@@ -95,7 +98,8 @@ impl Network {
 
     /// Returns the end of `node` and the peer's end of an open link.
     pub fn get_endpoints(&self, node: usize, link: Link) -> (&Endpoint, &Endpoint) {
-        let [first, second] = &self.connections[&link.id];
+        let [first, second] =
+            self.connections.get(&link.id).unwrap_or_else(|| &self.ended_connections[&link.id]);
         if first.node == node { (first, second) } else { (second, first) }
     }
 
@@ -279,7 +283,8 @@ impl Simulation {
         let ends = self.get_connection(peer);
         ends[1 - peer.side].is_closed = true;
         if ends[peer.side].is_closed {
-            self.network.connections.remove(&connection_id);
+            let ended = self.network.connections.remove_entry(&connection_id);
+            self.network.ended_connections.extend(ended);
         } else if notifies_peer {
             let channel = self.rng.draw_item(&[Channel::Control, Channel::Bulk]);
             self.send_packet(Address { channel, ..peer }, Packet::Close);

@@ -379,8 +379,10 @@ impl Simulation {
 
     fn run_tick(&mut self, node: usize) {
         self.get_process_mut(node).tick_count += 1;
+        let links = self.get_process(node).links.clone();
+        self.network.ended_connections.clear();
         self.call_replica(node, Replica::handle_tick);
-        checkers::observe_tick(self, node);
+        checkers::observe_tick(self, node, &links);
         // The server's gossip is not simulated.
         if self.parameters.has_splits {
             self.call_replica(node, Replica::finish_shard_exchange);

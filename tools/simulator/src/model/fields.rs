@@ -114,6 +114,14 @@ impl Fields {
         }
     }
 
+    /// Ranks the values that no update has written as a write at `timestamp`.
+    pub fn rank_initial_values(&mut self, timestamp: Timestamp) {
+        let orders = self.0.iter_mut().flat_map(|((text, latest), _)| [text, latest]);
+        for order in orders.filter(|order| **order == UpdateOrder::default()) {
+            order.timestamp = timestamp;
+        }
+    }
+
     pub fn mark_attempt_date(&mut self) {
         Rc::make_mut(&mut self.0[CREATED_AT].1).has_attempt_date = true;
     }

@@ -241,9 +241,8 @@ fn is_connected_to_source(cluster: &Simulation) -> bool {
     cluster.get_replica(1).get_status().peers[0].state.is_some()
 }
 
-/// A known issue of the checker: it reads the links after the tick, which has closed the last one.
+/// The checker read the links after the tick, which had closed the last one.
 #[test]
-#[should_panic(expected = "violation R4: node 1 is ready with the contacts {}")]
 fn a_replica_may_become_ready_in_the_tick_that_closes_its_last_link() {
     let step = SECOND / 200;
     let mut cluster = start_catch_up_from_corrupt_source();
