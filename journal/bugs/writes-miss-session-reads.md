@@ -18,7 +18,10 @@ Once n exceeds the bits of a token, two subsets give the same token, and some id
 A refusal denies a valid put in a cut-off region in one history (W4), and an acknowledgement replaces the embedding in the other. Keeping that embedding after the heal would pair it with another text.
 
 **The choice.** Release 0.4.0 forgot the oldest item, and so chose the wrong acknowledgement. A full list is now widened instead: first to all ids of an assistant that has several items, and then to all memories. So it chooses the refusal, and only for a session that mixes both kinds of embeddings and whose reads and updates that region refuses anyway.
-The Rust client now keeps a concurrent request's token until the others cover its list, which the widening makes likely. An embedding that the session has only read is still not covered: that would make every put without an embedding wait for the session's reads.
+The Rust client now keeps a concurrent request's token until the others cover its list, which the widening makes likely. 
+
+**An embedding that the session had only read.** A put dropped that too. Making every put without an embedding wait for the session's reads would refuse valid puts in a cut-off region. So a get, list or search now adds a returned memory to the same list, if it has a client embedding that some member may lack, and a put of a listed memory waits for the session's reads as well.
+The list is emptied once all members hold the session's writes and reads. An export adds nothing to it. A put whose session never saw the embedding is a concurrent write, and the loser is reported. The test is `test_put_without_embedding_is_refused_after_its_session_read_one`.
 
 **Cost.** After a failover, more requests wait or get `behind_token`. A token can have about 1,400 characters of reads while a member is unreachable.
 

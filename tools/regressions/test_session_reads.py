@@ -95,6 +95,23 @@ async def test_put_without_embedding_is_refused_after_its_session_wrote_one(tmp_
         assert response.code == "embedding_mismatch"
 
 
+@pytest.mark.parametrize("read", [("GET", "memories/m"), ("POST", "list", {})], ids=["get", "list"])
+async def test_put_without_embedding_is_refused_after_its_session_read_one(tmp_path, read):
+    body = {"text": "first", "embedding": [1.0] * DIMENSION}
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
+        requests = [("PUT", f"memories/{id}", {"text": "second"}) for id in ("m", "other")]
+        with isolate_region(cluster, "r2"):
+            await client.commit_write(local, "PUT", "memories/m", body)
+            token = (await client.send_until_ok(local, *read))["token"]
+            codes = [
+                await send_until_ready(client, remote, *each, token=token) for each in requests
+            ]
+        assert codes == ["behind_token", "ok"]
+        response = await client.send_until_final(remote, *requests[0], token=token)
+        assert response.code == "embedding_mismatch"
+
+
 async def test_erase_ends_the_wait_for_client_embeddings_of_only_its_assistant(tmp_path):
     body = {"text": "first", "embedding": [1.0] * DIMENSION}
     request = "PUT", "memories/m", {"text": "second"}

@@ -1,4 +1,4 @@
-//! The memories to which a session has last given a client embedding.
+//! The memories to which a session has last given a client embedding, or whose new one it has read.
 //!
 //! A replica that lacks such a write cannot see that a put would drop the embedding. A short list
 //! is exact, so that a cut-off region still takes the puts of all other ids. A longer one is widened

@@ -29,7 +29,7 @@ impl WriteRanges {
 
     pub fn insert_range(&mut self, range: WriteRange) {
         self.0.insert(self.0.partition_point(|own| *own < range), range);
-        self.join_ranges(|left, right| right.first.0 <= left.last.0.saturating_add(1));
+        self.join_touching_ranges();
         if self.0.len() <= MAX_RANGES_PER_ORIGIN {
             return;
         }
@@ -45,8 +45,26 @@ impl WriteRanges {
         other.iter().for_each(|range| self.insert_range(range));
     }
 
+    /// Starts the second of each two adjacent ranges of one origin at `find_start`, if that is lower.
+    ///
+    /// So the concurrent writes after a loss get overlapping ranges, whose merge cannot exceed
+    /// `MAX_RANGES_PER_ORIGIN` and span that loss.
+    pub fn close_gaps(&mut self, find_start: impl Fn(WriteRange, WriteRange) -> Sequence) {
+        for index in 1..self.0.len() {
+            let (left, right) = (self.0[index - 1], self.0[index]);
+            if left.origin == right.origin {
+                self.0[index].first = right.first.min(find_start(left, right));
+            }
+        }
+        self.join_touching_ranges();
+    }
+
+    fn join_touching_ranges(&mut self) {
+        self.join_ranges(|left, right| right.first.0 <= left.last.0.saturating_add(1));
+    }
+
     /// Joins each two adjacent ranges of one origin for which `should_join` returns true.
-    pub fn join_ranges(&mut self, mut should_join: impl FnMut(WriteRange, WriteRange) -> bool) {
+    fn join_ranges(&mut self, mut should_join: impl FnMut(WriteRange, WriteRange) -> bool) {
         self.0.dedup_by(|right, left| {
             let is_joined = left.origin == right.origin && should_join(*left, *right);
             if is_joined {

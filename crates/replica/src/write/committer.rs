@@ -14,6 +14,7 @@ use super::queue::{CommitQueue, DerivedSpan, ForeignSpans, LocalWrite, QueueLoad
 use super::{IndexBacklog, PreparedWrite};
 use crate::store::disk_space::SpaceBudget;
 use crate::store::snapshot::DerivedBatch;
+use crate::store::snapshot::Snapshot;
 use crate::{Settings, WriteCallback};
 
 /// Writes to one memory commit one after another, so the usual interval would only queue them. The
@@ -169,8 +170,8 @@ impl Committer {
         self.pending.insert_writes([write], replicator, now);
     }
 
-    pub fn acknowledge_confirmed_writes(&mut self, replicator: &Replicator) {
-        self.pending.acknowledge_confirmed_writes(replicator);
+    pub fn acknowledge_confirmed_writes(&mut self, replicator: &Replicator, snapshot: &Snapshot) {
+        self.pending.acknowledge_confirmed_writes(replicator, Some(snapshot));
     }
 
     /// Refuses the writes that have waited too long for a commit, and fails those that have waited
