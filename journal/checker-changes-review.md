@@ -12,7 +12,7 @@ A model that wrote none of these changes compared each with `docs/guarantees.md`
 | The load generator counts an unknown write whose cause is `invalid_timestamp` as a failure. | No | The outcome is right if a delayed first attempt is refused while its hedge is in doubt. But the generator does not know which attempt was refused, so it also accepts the refusal of a retry's valid time, which the section Retries forbids. The black-box checker tests that in `timestamps.py`. |
 | `clients/typescript/tests/history.ts` lets an unknown delete beat later updates, and ignores the copy that a superseded update stores. | Those two rules are (C3, and "A late write"). The test as a whole is not. | It checks neither the final text of the shared ids nor that replicas agree on it (R3, C1). It accepts any refusal (W4), and the absence of any write whose receipt has `superseded`, without a conflict report (C5). |
 
-The largest gap is C7: no history checker tests it, in the simulator or on real processes. Only directed scenarios do.
+The largest gap was C7, which no history checker tested. The black-box check [now does](conditional-writes.md), and attributes each write to its receiver again.
 
 ## Faults that were only in the journal
 

@@ -38,4 +38,4 @@ This also ended four known faults: the text of an add mixed with the metadata of
 
 ## Tests
 
-`an_erase_hides_a_later_import_of_a_cut_off_region_and_its_update` and `an_erased_import_does_not_hide_the_add_that_followed_the_erase` in the simulator, and `test_erase_hides_later_import_of_cut_off_region` on real processes. Of 1,500 new seeds, one failed, with the [known report of a later erase](../docs/known-issues.md) and without an import.
+`an_erase_hides_a_later_import_of_a_cut_off_region_and_its_update` and `an_erased_import_does_not_hide_the_add_that_followed_the_erase` in the simulator, and `test_erase_hides_later_import_of_cut_off_region` on real processes. Of 1,500 new seeds, one failed, without an import: a repair took a peer's compacted range for an erase, and a trace then [named the next erase](../docs/known-issues.md).

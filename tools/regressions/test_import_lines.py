@@ -7,7 +7,8 @@ from datetime import datetime
 import pytest
 
 from tools.regressions.known_issues import check_promise, mark_known_issue
-from tools.regressions.support import DIMENSION, ApiClient, run_cli
+from tools.regressions.partitions import partition_regions
+from tools.regressions.support import DIMENSION, ApiClient, run_cli, run_cluster
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -53,6 +54,26 @@ async def test_line_keeps_the_id_that_release_0_3_0_derived(module_cluster, impo
     await import_records(*({"assistant": "legacy", "metadata": {"rank": n}} for n in (1.0, 1, 1.0)))
     ids = await ApiClient(module_cluster, "legacy").list_ids(module_cluster.replicas[0])
     assert ids == sorted(LEGACY_IDS)
+
+
+async def test_cut_off_region_cannot_give_both_notations_one_id(tmp_path):
+    """Each history has one line that an earlier release imported, and that was then deleted.
+
+    The cut-off region has the same state in both, so it derives one id for each notation. That id
+    must be the deleted one, and those differ.
+    """
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, (first, second) = ApiClient(cluster, "legacy"), cluster.replicas[::2]
+        async with partition_regions(cluster):
+            for rank, legacy_id in zip((1.0, 1), LEGACY_IDS, strict=False):
+                record = {"text": "tea", "metadata": {"rank": rank}}
+                body = {"memories": [record | {"id": legacy_id}]}
+                await client.commit_write(first, "POST", "import", body)
+                await client.delete_memory(first, legacy_id)
+                line = json.dumps(record | {"assistant": "legacy"})
+                (await run_cli(cluster, second, "import", "-", stdin=line)).check_returncode()
+            assert await client.list_ids(second) == sorted(LEGACY_IDS[:2])
+        assert await client.list_ids(second) == []
 
 
 async def test_last_line_of_an_id_sets_the_dates(import_records):

@@ -75,6 +75,21 @@ async def test_imports_are_not_reported_as_lost_to_each_other(module_cluster):
             assert not [(lost, winner) for lost, winner in conflicts if (winner, lost) in conflicts]
 
 
+@mark_known_issue("the text follows the embedding, and the metadata follows the latest update")
+async def test_text_and_metadata_come_from_one_import(module_cluster):
+    client, (first, second) = ApiClient(module_cluster, "mixture"), module_cluster.replicas[::2]
+    async with partition_regions(module_cluster):
+        await import_text(client, first, "tea")
+        await update_embedding(client, first, "tea")
+        await wait_for_later_time(module_cluster, second, first)
+        await import_text(client, second, "coffee")
+        await client.patch_memory(second, "drink", {"metadata_patch": {"pinned": True}})
+    memory = await client.get_memory(first, "drink")
+    assert (memory["text"], memory["metadata"]["pinned"]) == ("tea", True)
+    with check_promise():
+        assert memory["metadata"]["source"] == "tea"
+
+
 async def test_erase_hides_later_import_of_cut_off_region(module_cluster):
     client, (first, second) = ApiClient(module_cluster, "erased"), module_cluster.replicas[::2]
     async with partition_regions(module_cluster):

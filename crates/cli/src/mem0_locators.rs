@@ -42,11 +42,11 @@ impl ExportedLocators {
         let is_locator = name == "locators" || name.starts_with("locators/");
         let index = crc32fast::hash(memory.id.as_bytes()) % LOCATOR_ASSISTANT_COUNT;
         let locators = format!("{prefix}locators/{index:02}");
-        if !is_locator && !name.starts_with("memories/")
-            || !is_selected(request, &locators)
-            || self.record_locator(&locators, &memory.id)?
-            || is_locator
-        {
+        if !(is_locator || name.starts_with("memories/")) || !is_selected(request, &locators) {
+            return Ok(None);
+        }
+        let is_exported = self.record_locator(&locators, &memory.id)?;
+        if is_exported || is_locator {
             return Ok(None);
         }
         let metadata = serde_json::json!({ "partition": memory.assistant });

@@ -1,0 +1,138 @@
+"""Known issues of conflict reports, ETags, shards and memory. Each test is expected to fail."""
+
+import asyncio
+import contextlib
+
+from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.partitions import partition_regions, wait_for_later_time
+from tools.regressions.sharded_cluster import run_sharded_cluster
+from tools.regressions.support import DIMENSION, ApiClient, purge_replicas, run_cluster
+
+
+@mark_known_issue("each side of a partition must take writes")
+async def test_etag_has_one_winner_in_a_partition(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, writers = ApiClient(cluster), cluster.replicas[::2]
+        etag = (await client.put_memory(writers[0], "n", "0"))["etag"]
+        async with partition_regions(cluster):
+            request = "PATCH", "memories/n", {"text": "1"}
+            results = [await client.send_until_final(to, *request, if_match=etag) for to in writers]
+        with check_promise():
+            assert [result.code for result in results].count("ok") == 1
+
+
+@mark_known_issue("a cut-off region must serve what it has")
+async def test_cut_off_region_serves_no_erased_memory(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, (first, second) = ApiClient(cluster), cluster.replicas[::2]
+        await client.put_memory(first, "m", "tea")
+        async with partition_regions(cluster):
+            await client.erase_assistant(first)
+            response = await client.send_once(second, "GET", "memories/m")
+        with check_promise():
+            assert response.code != "ok"
+
+
+@mark_known_issue("an embedding ranks by its text, and so below the other attempt's text")
+async def test_batch_with_an_opaque_key_is_not_reported_as_lost_to_itself(tmp_path):
+    update = {"op": "update", "id": "m", "embedding": [1.0] * DIMENSION}
+    updates = [update, update | {"text": "coffee"}]
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, writers = ApiClient(cluster), cluster.replicas[::2]
+        await client.put_memory(writers[0], "m", "tea")
+        async with partition_regions(cluster):
+            for replica in writers:
+                await wait_for_later_time(cluster, replica, writers[0])
+                await client.commit_batch(replica, updates, idempotency_key="opaque")
+        trace = await client.send_until_ok(writers[0], "GET", "memories/m/trace")
+        with check_promise():
+            assert trace["conflicts"] == []
+
+
+@mark_known_issue("the ping waits behind the batch in the proxy's buffer", is_deterministic=False)
+async def test_large_forwarded_batch_crosses_a_slow_link(tmp_path):
+    puts = [{"op": "put", "id": str(index), "text": "x" * 60_000} for index in range(50)]
+    async with run_sharded_cluster(tmp_path, ["m"], region_count=1) as cluster:
+        links = cluster.get_boundary_links(cluster.list_members("s0"))
+        request = "POST", "/v1/assistants/zoe/batch", {"operations": puts}
+        with cluster.network.limit_bandwidth(links, 500_000):
+            status, _ = await cluster.send_request(cluster.list_members("s0")[0], *request)
+        with check_promise():
+            assert status == 200
+
+
+@mark_known_issue("a resumed replica can copy the keys of an outdated one", is_deterministic=False)
+async def test_connected_shard_refuses_a_key_that_was_revoked_during_its_pause(tmp_path):
+    async with run_sharded_cluster(tmp_path, ["h", "p"], region_count=1) as cluster:
+        revoking, connected, cut_off = (cluster.list_members(each["id"]) for each in cluster.shards)
+        key = await cluster.wait_for_success(revoking[0], "POST", "/v1/keys", {"role": "read"})
+        headers = {"Authorization": f"Bearer {key['key']}"}
+        request = "POST", "/v1/assistants/kim/list", {}, headers
+        await cluster.wait_for_success(connected[0], *request)
+
+        def pause_replicas(stack, names):
+            for name in names:
+                stack.enter_context(cluster.replicas[name].pause_process())
+
+        with contextlib.ExitStack() as later_resumption:
+            pause_replicas(later_resumption, connected)
+            with contextlib.ExitStack() as earlier_resumption:
+                pause_replicas(earlier_resumption, cut_off)
+                links = cluster.get_boundary_links(revoking)
+                cluster.network.reset_links(links)
+                path = f"/v1/keys/{key['id']}/revoke"
+                await cluster.wait_for_success(revoking[0], "POST", path, {"id": key["id"]})
+                # Only a pause of over 2 s starts a catch-up.
+                await asyncio.sleep(2.5)
+            for name in cut_off:
+                await cluster.wait_for_success(name, "POST", "/v1/assistants/zoe/list", {})
+            cluster.network.heal_links(link for link in links if set(link).isdisjoint(cut_off))
+        statuses = []
+        for name in connected:
+            await cluster.wait_for_success(name, "POST", "/v1/assistants/kim/list", {})
+            statuses.append((await cluster.send_request(name, *request))[0])
+        with check_promise():
+            assert statuses == [401, 401]
+
+
+@mark_known_issue("a refill lacks the first erase, and its ages start at zero")
+async def test_trace_on_a_refilled_replica_reports_no_loss_to_a_later_erase(tmp_path):
+    options = {"region_count": 2, "replicas_per_region": 2}
+    async with run_cluster(tmp_path, **options, tuning={"history_retention_seconds": 3}) as cluster:
+        client, (first, second) = ApiClient(cluster), cluster.replicas[::2]
+        async with partition_regions(cluster):
+            await client.put_memory(first, "m", "tea")
+            erase = await client.erase_assistant(first)
+            await wait_for_later_time(cluster, second, first)
+            await client.erase_assistant(second)
+
+        async def is_erase_removed():
+            await purge_replicas(cluster)
+            path = f"/v1/log/{erase['origin']}"
+            pages = [await client.send_until_ok(each, "GET", path) for each in cluster.replicas]
+            return all(entry["op"] != "erase" for page in pages for entry in page["entries"])
+
+        await cluster.wait_until("the removal of the first erase", is_erase_removed)
+        await cluster.restart_without_data(first)
+        trace = await client.send_until_ok(first, "GET", "memories/m/trace")
+        with check_promise():
+            assert trace["conflicts"] == []
+
+
+@mark_known_issue("a rebuild has memory that the budget does not count", is_deterministic=False)
+async def test_index_rebuild_stays_within_a_small_memory_budget(tmp_path):
+    budget_mib = 64
+    async with run_cluster(tmp_path, replicas_per_region=2, dimension=384) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+        for batch_index in range(60):
+            adds = [{"op": "add", "text": f"note {batch_index} {index}"} for index in range(1000)]
+            await client.commit_batch(replica, adds)
+        replica.set_tuning({"memory_budget_mb": budget_mib})
+        await cluster.restart_without_data(replica, "index")
+        rebuild, peak_bytes = asyncio.create_task(cluster.wait_for_rebuild(replica)), 0
+        while not rebuild.done():
+            peak_bytes = max(peak_bytes, replica.get_resident_bytes())
+            await asyncio.sleep(0.005)
+        await rebuild
+        with check_promise():
+            assert peak_bytes <= budget_mib << 20
