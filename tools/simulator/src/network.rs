@@ -272,7 +272,7 @@ impl Simulation {
     fn disconnect_link(&mut self, node: usize, link: Link, notifies_peer: bool) {
         self.get_process_mut(node).links.remove(&link);
         self.close_endpoint(node, link.id, notifies_peer);
-        self.call_replica(node, |replica| replica.handle_disconnect(link));
+        self.call_replica(node, |replica| replica.peer_path().handle_disconnect(link));
     }
 
     fn close_endpoint(&mut self, node: usize, connection_id: u64, notifies_peer: bool) {
@@ -333,7 +333,7 @@ impl Simulation {
             self.schedule_delivery(address, delay);
             let link = Link { peer: self.nodes[sender].member.name, id: address.connection_id };
             return self.call_replica(receiver, |replica| {
-                replica.handle_partial_message(link, address.channel)
+                replica.peer_path().handle_partial_message(link, address.channel)
             });
         }
         let (_, packet) = queue.packets.pop_front().expect("a delivery has a packet");
@@ -355,7 +355,7 @@ impl Simulation {
                 (end.opened_at, end.watermark_at_open) = (self.now, process.watermark.clone());
                 end.incarnation = process.incarnation;
                 process.links.insert(link);
-                self.call_replica(node, |replica| replica.handle_connect(link));
+                self.call_replica(node, |replica| replica.peer_path().handle_connect(link));
             }
             Packet::Message { bytes, .. } => {
                 let message = Message::decode(bytes).expect("an encoded message decodes");
@@ -386,7 +386,9 @@ impl Simulation {
                     }
                     _ => tracing::trace!(node, %peer, "received {message:?}"),
                 }
-                self.call_replica(node, |replica| replica.handle_message(link, message));
+                self.call_replica(node, |replica| {
+                    replica.peer_path().handle_message(link, message)
+                });
             }
             Packet::Close => self.disconnect_link(node, link, false),
         }

@@ -185,7 +185,9 @@ impl Simulation {
             Err(error) => self.exit_process(node, &error),
             Ok(replica) => {
                 if self.operator.has_sent_request {
-                    replica.expect_greetings(self.parameters.settings.protocol.contact_timeout);
+                    replica
+                        .peer_path()
+                        .expect_greetings(self.parameters.settings.protocol.contact_timeout);
                 }
                 let watermark = replica.get_status().watermark;
                 self.nodes[node].process = Some(Process {
@@ -385,7 +387,7 @@ impl Simulation {
         checkers::observe_tick(self, node, &links);
         // The server's gossip is not simulated.
         if self.parameters.has_splits {
-            self.call_replica(node, Replica::finish_shard_exchange);
+            self.call_replica(node, |replica| replica.peer_path().finish_shard_exchange());
         }
     }
 }

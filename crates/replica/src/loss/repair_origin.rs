@@ -99,7 +99,7 @@ impl RepairOrigin {
         let frame = builder.finish_frame(Stamp { cluster_id, first_sequence, timestamp });
         let span = FrameSpan::new(frame).expect("the frame has an entry");
         *last_sequence = span.last();
-        replica.enqueue_foreign_span(None, span);
+        replica.peer_path().enqueue_foreign_span(None, span);
         (incarnation, *last_sequence)
     }
 }

@@ -100,7 +100,7 @@ fn a_child_logs_only_its_own_entries_of_a_received_frame() {
         Stamp { cluster_id: CLUSTER_ID, first_sequence: Sequence(1), timestamp: START_TIME };
     let payload = builder.finish_frame(stamp).as_bytes().clone();
     let stream = Stream { origin: get_origin(1), number: 0 };
-    harness.replica.handle_message(get_link(1), Message::Frames { stream, payload });
+    harness.replica.peer_path().handle_message(get_link(1), Message::Frames { stream, payload });
     harness.run_tick();
     assert_eq!(harness.replica.get_status().watermark.get(get_origin(1).incarnation), Sequence(4));
     assert!(harness.has_stored_text(&format_text("a")));

@@ -62,7 +62,7 @@ fn send_messages(rng: &mut Rng, harness: &Harness) {
         if let Ok(message) = Message::decode([&head[..], &payload].concat().into())
             && !is_evidence_of_reversion(harness, &message)
         {
-            harness.replica.handle_message(get_link(peer), message);
+            harness.replica.peer_path().handle_message(get_link(peer), message);
         }
         if rng.bool() {
             harness.run_tick();

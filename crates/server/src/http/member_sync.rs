@@ -142,7 +142,7 @@ impl Api {
             .map(|(origin, last)| (origin.incarnation, last))
             .filter(|&(origin, last)| !held.contains(origin, last))
             .collect::<Vec<_>>();
-        missing.iter().for_each(|entry| self.replica.expedite_entry(*entry));
+        missing.iter().for_each(|entry| self.replica.peer_path().expedite_entry(*entry));
         for entry in missing {
             if !waiters.wait_for_entry(entry, max_count, deadline).await {
                 return false;

@@ -121,7 +121,7 @@ pub(super) async fn run_link(transport: &Transport, connections: [Connection; 2]
     let (close_signal, mut closed) = watch::channel(());
     let open_link = OpenLink { link, handshake_id, outboxes, stripes, close_signal };
     host.links.links_by_id.write().insert(link.id, open_link);
-    replica.handle_connect(link);
+    replica.peer_path().handle_connect(link);
 
     // The replica takes what arrives on a new link as current. After a pause between the
     // handshake and `handle_connect`, the sockets could hold old heartbeats.
@@ -137,7 +137,7 @@ pub(super) async fn run_link(transport: &Transport, connections: [Connection; 2]
         }
     };
     host.links.close_link(link);
-    replica.handle_disconnect(link);
+    replica.peer_path().handle_disconnect(link);
     match result {
         Ok(()) => tracing::info!("closed the link to {}", link.peer),
         Err(error) if is_disconnection(&error) => tracing::info!("{} closed its link", link.peer),
@@ -183,7 +183,7 @@ pub(super) async fn accept_stripe(
         .find(|open| open.link.peer == peer && open.handshake_id == link_id)
         .map(|open| (open.link, open.stripes.clone(), open.close_signal.subscribe()));
     let Some((link, stripes, mut closed)) = found else { return };
-    let report_progress = || replica.handle_partial_message(link, Channel::Bulk);
+    let report_progress = || replica.peer_path().handle_partial_message(link, Channel::Bulk);
     let read_stripe = async {
         // A dialer drops all stripes unused if one of their handshakes fails.
         if stream.fill_buf().await.is_ok_and(|bytes| !bytes.is_empty()) {
@@ -212,7 +212,7 @@ async fn receive_messages(
     let mut in_progress: Option<JoinHandle<Result<()>>> = None;
     loop {
         let previous = in_progress.take();
-        let report_progress = || replica.handle_partial_message(link, channel);
+        let report_progress = || replica.peer_path().handle_partial_message(link, channel);
         let read = read_message(&mut reader, MAX_MESSAGE_BYTES, IDLE_TIMEOUT, report_progress);
         let read = async { stripes.resolve_message(read.await?).await };
         let (bytes, ()) = tokio::try_join!(
@@ -224,7 +224,7 @@ async fn receive_messages(
         }
         let (is_large, replica) = (bytes.len() >= LARGE_MESSAGE_BYTES, replica.clone());
         let deliver_message = move || {
-            replica.handle_message(link, Message::decode(bytes)?);
+            replica.peer_path().handle_message(link, Message::decode(bytes)?);
             Ok(())
         };
         if is_large {

@@ -176,7 +176,7 @@ impl<'a> ReplicaCall<'a> {
         (self.disk.completed, self.disk.permit) = (Vec::new(), None);
         let (api, now) = (self.executor.api, Instant::now());
         let deadline = *self.token_deadline.get_or_insert(now + TOKEN_TIMEOUT);
-        api.replica.expedite_entry(entry);
+        api.replica.peer_path().expedite_entry(entry);
         let max_waiter_count = api.pools.max_token_waiter_count;
         now < deadline
             && api.host.token_waiters.wait_for_entry(entry, max_waiter_count, deadline).await

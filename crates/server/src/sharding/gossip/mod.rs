@@ -120,11 +120,11 @@ impl Gossip {
                 sleep(READY_CHECK_INTERVAL).await;
                 continue;
             }
-            if self.replica.is_awaiting_shard_exchange() {
+            if self.replica.peer_path().is_awaiting_shard_exchange() {
                 if !self.exchange_with_ready_replica().await {
                     tracing::info!("no replica of any shard is ready to supply keys and the time");
                 }
-                self.replica.finish_shard_exchange();
+                self.replica.peer_path().finish_shard_exchange();
             }
             sleep(READY_SEARCH_INTERVAL).await;
         }
@@ -186,7 +186,7 @@ impl Gossip {
 
     fn build_digests(&self) -> Digests {
         Digests {
-            version_clock: self.replica.build_version_report(),
+            version_clock: self.replica.peer_path().build_version_report(),
             map_digest: self.shards.borrow_view().map_digest,
             key_digest: self.replica.load_key_table().compute_digest(),
         }
@@ -196,7 +196,7 @@ impl Gossip {
     async fn compare_digests(&self, member: &Member) -> Result<Comparison> {
         let comparison = self.call_member(member, &Call::Compare(self.build_digests())).await?;
         let Comparison { digests, records, .. } = &comparison;
-        self.replica.handle_version_report(digests.version_clock);
+        self.replica.peer_path().handle_version_report(digests.version_clock);
         if !records.is_empty() {
             let result = self.shards.merge_records(records);
             let view = self.shards.load_view();

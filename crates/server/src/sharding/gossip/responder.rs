@@ -57,7 +57,7 @@ impl Gossip {
     }
 
     fn build_comparison(&self, caller: &Digests) -> Comparison {
-        self.replica.handle_version_report(caller.version_clock);
+        self.replica.peer_path().handle_version_report(caller.version_clock);
         // Checked first, so that the digests are those of current keys.
         let has_current_keys = self.replica.check_keys_current().is_ok();
         let digests = self.build_digests();
