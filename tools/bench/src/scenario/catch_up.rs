@@ -16,6 +16,7 @@ use crate::options::CommonOptions;
 use crate::workload::compute_assistant_sizes;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const MEMORY_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const BACKLOG_VERIFICATION_TIME: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -79,8 +80,14 @@ fn measure_heal(cluster: &Cluster, sender_count: usize) -> Result<Figures> {
     };
     let figures = thread::scope(|scope| {
         let waiter = scope.spawn(wait_for_backlog);
-        let (failure_count, max_latency) = probe_local_writes(receiver, || waiter.is_finished())?;
+        let ((failure_count, max_latency), [uncounted_mb, non_cache_mb]) =
+            thread::scope(|scope| {
+                let meter = scope.spawn(|| measure_peak_memory(receivers, || waiter.is_finished()));
+                let probes = probe_local_writes(receiver, || waiter.is_finished())?;
+                anyhow::Ok((probes, meter.join().expect("a thread panicked")?))
+            })?;
         let figures = waiter.join().expect("a thread panicked")?;
+        let figures = figures.with("uncounted_mb", uncounted_mb).with("non_cache_mb", non_cache_mb);
         let figures = figures.with("local_write_failures", f64::from(failure_count));
         anyhow::Ok(figures.with("local_write_max_ms", max_latency.as_secs_f64() * 1e3))
     })?;
@@ -88,6 +95,27 @@ fn measure_heal(cluster: &Cluster, sender_count: usize) -> Result<Figures> {
     let log_bytes = fetch_status(receiver)?.counters.log_bytes - initial.counters.log_bytes;
     let figures = figures.with("link_mb", link_bytes / 1e6);
     Ok(figures.with("link_bytes_per_log_byte", link_bytes / log_bytes as f64))
+}
+
+/// Returns the most MiB that one of `replicas` has in the part `other`, and outside of its cache.
+fn measure_peak_memory(
+    replicas: &[ReplicaProcess],
+    is_finished: impl Fn() -> bool,
+) -> Result<[f64; 2]> {
+    let mut peaks = [0.0_f64; 2];
+    for replica in replicas.iter().cycle().take_while(|_| !is_finished()) {
+        let metrics = replica.build_request("GET", "/metrics").try_send()?.text;
+        let sum_parts = |is_selected: fn(&str) -> bool| {
+            let lines = metrics.lines().filter(|line| line.contains("memory_used_bytes{"));
+            let values =
+                lines.filter(|line| is_selected(line)).filter_map(|line| line.rsplit(' ').next());
+            values.filter_map(|value| value.parse::<f64>().ok()).sum::<f64>() / f64::from(1 << 20)
+        };
+        peaks[0] = peaks[0].max(sum_parts(|line| line.contains(r#""other""#)));
+        peaks[1] = peaks[1].max(sum_parts(|line| !line.contains(r#""cache""#)));
+        thread::sleep(MEMORY_SAMPLE_INTERVAL);
+    }
+    Ok(peaks)
 }
 
 /// Writes without retries, since the client's failover would hide a refusal. Returns the number of
