@@ -20,6 +20,7 @@ mod maintenance;
 mod merged_reads;
 mod monitoring;
 mod paths;
+mod protocols;
 mod reads;
 mod replication;
 mod retries;

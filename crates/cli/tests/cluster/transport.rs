@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
+use recallstore_framed::{ALPN_PROTOCOL, ClientFrame, ServerFrame, append_frame};
 use recallstore_testkit::{Cluster, ReplicaProcess, wait_until};
 use rustls::client::WantsClientCert;
 use rustls::pki_types::pem::PemObject;
@@ -70,6 +71,20 @@ fn https_url_serves_clients_with_a_certificate_of_the_cluster_authority() {
     stream.read_to_string(&mut response).unwrap();
     assert!(response.starts_with("HTTP/1.1 200"), "{response}");
     assert!(replica.build_route("GET /healthz").try_send().is_err());
+
+    let mut config = configure_tls(&cluster).with_no_client_auth();
+    config.alpn_protocols = vec![ALPN_PROTOCOL.to_vec(), b"h2".to_vec()];
+    let session =
+        rustls::ClientConnection::new(config.into(), replica.address.ip().into()).unwrap();
+    let mut stream =
+        rustls::StreamOwned::new(session, TcpStream::connect(replica.address).unwrap());
+    let (mut ping, mut expected) = (Vec::new(), Vec::new());
+    append_frame(&mut ping, &ClientFrame::Ping);
+    append_frame(&mut expected, &ServerFrame::Pong);
+    stream.write_all(&ping).unwrap();
+    let mut answer = vec![0; expected.len()];
+    stream.read_exact(&mut answer).unwrap();
+    assert_eq!(answer, expected);
 }
 
 #[test]

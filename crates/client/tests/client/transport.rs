@@ -3,13 +3,15 @@ use std::sync::atomic::Ordering;
 
 use http::Version;
 use recallstore_client::{Client, ClientOptions, Error, Failure};
+use recallstore_framed::{ALPN_PROTOCOL, ClientFrame, PREFACE, decode_frame};
 use rustls::pki_types::PrivatePkcs8KeyDer;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::TlsAcceptor;
 
 use crate::mock::*;
 
 /// Returns an acceptor and its self-signed certificate.
-fn create_acceptor(supports_http2: bool) -> (TlsAcceptor, String) {
+fn create_acceptor(alpn_name: Option<&[u8]>) -> (TlsAcceptor, String) {
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let key = PrivatePkcs8KeyDer::from(identity.signing_key.serialize_der());
     #[allow(deprecated, reason = "the same provider as the client's")]
@@ -18,7 +20,7 @@ fn create_acceptor(supports_http2: bool) -> (TlsAcceptor, String) {
     let builder = builder.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
     let mut config =
         builder.with_single_cert(vec![identity.cert.der().clone()], key.into()).unwrap();
-    config.alpn_protocols.extend(supports_http2.then(|| b"h2".to_vec()));
+    config.alpn_protocols.extend(alpn_name.map(<[u8]>::to_vec));
     (Arc::new(config).into(), identity.cert.pem())
 }
 
@@ -30,7 +32,7 @@ fn start_each_protocol(
         [Version::HTTP_11, Version::HTTP_2].map(|version| [(version, false), (version, true)]);
     cases.into_iter().flatten().map(move |(version, uses_tls)| {
         let supports_http2 = version == Version::HTTP_2;
-        let (acceptor, certificate) = create_acceptor(supports_http2);
+        let (acceptor, certificate) = create_acceptor(supports_http2.then_some(b"h2"));
         let replica =
             MockReplica::start_with_protocols(uses_tls.then_some(acceptor), supports_http2);
         let options = ClientOptions {
@@ -77,13 +79,50 @@ async fn stalled_and_abandoned_requests_share_few_connections() {
     }
 }
 
+/// Returns the target of the next frame, which must be a request.
+async fn read_framed_target(stream: &mut (impl AsyncRead + Unpin)) -> String {
+    let mut frame = vec![0; stream.read_u32_le().await.unwrap() as usize];
+    stream.read_exact(&mut frame).await.unwrap();
+    let ClientFrame::Request { target, .. } = decode_frame(&frame).unwrap() else { panic!() };
+    target.to_owned()
+}
+
+#[tokio::test]
+async fn the_framed_protocol_is_selected_by_alpn_or_by_its_preface() {
+    for uses_tls in [false, true] {
+        let ((socket, url), (acceptor, pem)) =
+            (reserve_port(), create_acceptor(Some(ALPN_PROTOCOL)));
+        let listener = socket.listen(1).unwrap();
+        let url = if uses_tls { url.replace("http", "https") } else { url };
+        let options = ClientOptions {
+            ca_certificates_pem: Some(pem.into()),
+            max_round_count: 1,
+            ..build_untimed_options()
+        };
+        let search = spawn_search(&Client::new([url], "key", options).unwrap().create_session());
+        let (mut stream, _) = listener.accept().await.unwrap();
+        let target = if uses_tls {
+            read_framed_target(&mut acceptor.accept(stream).await.unwrap()).await
+        } else {
+            let mut preface = [0; PREFACE.len()];
+            stream.read_exact(&mut preface).await.unwrap();
+            stream.write_all(&preface).await.unwrap();
+            read_framed_target(&mut { stream }).await
+        };
+        assert_eq!(target, "/v1/assistants/assistant/search");
+        let result = search.await.unwrap();
+        let is_lost = matches!(result, Err(Error::Unavailable(Failure::ConnectionLost { .. })));
+        assert!(is_lost, "{result:?}");
+    }
+}
+
 #[tokio::test]
 async fn https_trusts_only_the_given_authority() {
-    let (acceptor, certificate) = create_acceptor(true);
+    let (acceptor, certificate) = create_acceptor(Some(b"h2"));
     let mut replica = MockReplica::start(Some(acceptor));
     // As an editor on Windows saves it.
     let certificate = format!("\u{feff}{}", certificate.replace('\n', "\r\n"));
-    let [trusting, distrusting] = [certificate, create_acceptor(true).1].map(|pem| {
+    let [trusting, distrusting] = [certificate, create_acceptor(Some(b"h2")).1].map(|pem| {
         let options = ClientOptions {
             ca_certificates_pem: Some(pem.into()),
             max_round_count: 1,

@@ -16,8 +16,8 @@ use futures_util::future::abortable;
 use recallstore_api::headers::Headers;
 use recallstore_api::message::RequestHead;
 use recallstore_framed::{
-    ClientFrame, FrameReader, FrameWriter, MAX_INLINE_BODY_BYTES, ServerFrame, StreamId,
-    decode_frame,
+    CHUNK_BYTES, ClientFrame, FrameReader, FrameWriter, MAX_INLINE_BODY_BYTES, ServerFrame,
+    StreamId, decode_frame,
 };
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
@@ -37,7 +37,7 @@ use crate::sharding::transport::ShardPeer;
 const MAX_INLINE_DURATION: Duration = Duration::from_micros(500);
 const MAX_READS_PER_POLL: usize = 8;
 /// Pongs and refusals do not wait for the queue, so reading stops while it has this many bytes.
-const MAX_QUEUED_BYTES_FOR_READS: usize = 2 * MAX_QUEUED_BYTES;
+const MAX_QUEUED_BYTES_FOR_READS: usize = MAX_QUEUED_BYTES + CHUNK_BYTES;
 
 /// `peer` is the other replica if `stream` arrived on the peer port. `shutdown` has the same meaning
 /// as for `serve_clients`.
@@ -232,16 +232,16 @@ impl Dispatcher {
         let is_oversized = peer.is_none() && head_bytes > MAX_HEAD_BYTES;
         // A refusal ends at once, and so does not occupy the few permits for refusals.
         let is_inline = is_inline || exchange.is_beyond_share;
-        // The future has 7 KB, and `Box::pin` would build it on the stack and then copy it.
-        let request = Box::write(Box::new_uninit(), async move {
-            let (head, body) = if is_oversized {
+        let mut request = Box::pin(async move {
+            let (response_head, body) = if is_oversized {
                 exchange.refuse_head()
             } else {
                 exchange.answer_request(&head, upload, peer).await
             };
-            stream.send_response(head, body).await;
+            // The stream's permit covers the request or its response, but not both.
+            drop(head);
+            stream.send_response(response_head, body).await;
         });
-        let mut request = Box::into_pin(request);
         // The task's first poll replaces this waker.
         if is_inline && request.poll_unpin(&mut Context::from_waker(Waker::noop())).is_ready() {
             return;
