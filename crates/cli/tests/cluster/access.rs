@@ -71,6 +71,7 @@ const ROUTES: &[(&str, &str, Permitted)] = &[
     ),
     ("POST /v1/index/rebuild", "", UnscopedAdmins),
     ("POST /v1/compact", "", UnscopedAdmins),
+    ("POST /v1/shards/s/split", r#"{"id": "s"}"#, UnscopedAdmins),
     ("GET /v1/losses", "", UnscopedAdmins),
     ("POST /v1/losses/accept", r#"{"ids": ["absent"]}"#, UnscopedAdmins),
     ("POST /v1/backups", "", UnscopedAdmins),
@@ -198,6 +199,8 @@ fn every_route_admits_exactly_the_permitted_keys_and_logs_no_secret() {
                 let expected_status = match caller.get_expected_status(permitted, index) {
                     // This cluster has no loss to accept.
                     200 if route == "POST /v1/losses/accept" => 404,
+                    // It also has too few members for a split.
+                    200 if route == "POST /v1/shards/s/split" => 412,
                     status => status,
                 };
                 assert_eq!(response.status, expected_status, "{context}");

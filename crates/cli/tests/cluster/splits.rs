@@ -127,8 +127,10 @@ fn one_boundary_holds_after_competing_requests_and_a_crash_of_their_replica() {
         start_split(&cluster["r1-1"], "s", None);
         cluster["r1-1"].kill();
     });
-    // These writes would move a default boundary.
-    cluster["r1-3"].put_batch("more", 100).expect_ok();
+    // These writes would move a default boundary. The upper child has both of its members.
+    let batch = Value::from_iter((0..100).map(|_| json!({"op": "add", "text": "more"})));
+    let request = cluster["r1-2"].build_request("POST", &build_path("😀", "batch"));
+    request.with_body(json!({"operations": batch})).send().expect_ok();
     cluster["r1-1"].start();
     cluster["r1-1"].wait_until_ready();
     wait_until_split(&Vec::from_iter(cluster.replicas()), "s");
