@@ -38,6 +38,12 @@ The HTTP layer labelled a response's part with the shard that it read *after* th
 
 The handshake compares the stored shards, but a replica can detach between the handshake and the start of the link. That link would carry the cleanup's compacted ranges to a member that still replicates for the sibling. So every heartbeat has the stored id too. The simulator reaches this in about one seed of 40.
 
+## The only witness of a detach dies
+
+A detached replica tells the others their children from its plans. The simulator found a deadlock in that: one replica detaches, a member with an empty disk follows it, and the first replica dies before the second has copied the activation. The second can tell nobody, and the others wait for it at the barrier although it will never link to them.
+
+A child's id in a hello is itself the proof that the barrier has held, so a receiver with the activation now follows it. The exception is an empty log whose id comes from its configuration, because an operator can put a child's id there too early. Such a member blocks the split until it is corrected or removed, and loses nothing. Letting an empty disk return to the parent would have solved only the empty case, and raced with the filter of received frames.
+
 ## The reconnection after a detach
 
 Closing every link keeps the cleanup's ranges from a peer that has not detached, but leaves each child without links for 0.1 to 0.4 s. We first accepted `no_peer` for that time. It also broke C7: a write with an ETag asks the *linked* members for its lock, so two pairs that had reconnected first each had a winner.

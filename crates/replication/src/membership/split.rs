@@ -71,6 +71,11 @@ impl SplitState {
         self.served_id.is_ancestor_of(self.configured_id)
     }
 
+    /// Whether a detach, and not the configuration, has set the stored shard.
+    pub fn is_ahead_of_configuration(&self) -> bool {
+        self.configured_id.is_ancestor_of(self.stored_shard.id)
+    }
+
     /// Returns the shard that `member` of the stored shard serves once it holds the same plans.
     fn get_served_id(&self, member: &Member) -> ShardId {
         let plan = self.plans.find_activation(self.stored_shard.id);
@@ -244,7 +249,12 @@ impl Replicator {
                     && stored.range.contains_range(&shard.range)
                     && shard.validate().is_ok()
             };
-            if let Some(assigned) = hello.receiver_shard.as_ref().filter(is_descendant) {
+            // A sender that was told its own shard may lack the plan, and be the last one that knows.
+            let split = &self.membership.split;
+            let activated =
+                (split.plans.find_child(split.served_id)).filter(|_| hello.is_shard_confirmed);
+            let candidates = [hello.receiver_shard.as_ref(), activated.as_ref()];
+            if let Some(assigned) = candidates.into_iter().flatten().find(is_descendant) {
                 self.withdraw_removal_report(name);
                 self.membership.split.assigned_shard.get_or_insert_with(|| assigned.clone());
             }

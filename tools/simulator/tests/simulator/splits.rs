@@ -186,6 +186,27 @@ fn writes_wait_for_the_links_that_a_detach_closes() {
     assert_eq!(cluster.get_replica(0).find_reconnecting_peer(), None);
 }
 
+/// The others cannot pass the barrier without the new disk, which links to none of them.
+#[test]
+fn an_empty_disk_passes_on_a_detach_whose_only_other_witness_has_died() {
+    let mut cluster = start_cluster(&[4]);
+    cluster.send_split_request(0, ShardId::ROOT, &build_request("m"));
+    (1..4).for_each(|node| run_until_phase(&mut cluster, node, SplitPhase::Activated));
+    (1..4).for_each(|node| cluster.starve_worker(node, Worker::Commit, UNTIL_HEALED));
+    run_until_phase(&mut cluster, 0, SplitPhase::Detached);
+    cluster.partition_nodes(&[0, 2], UNTIL_HEALED);
+    [1, 3].into_iter().for_each(|node| cluster.crash_process(node, Crash::Kill));
+    cluster.replace_disk(2);
+    run_until_phase(&mut cluster, 2, SplitPhase::Detached);
+    cluster.crash_process(0, Crash::Kill);
+    assert!(cluster.get_replica(2).get_status().watermark.is_empty());
+    cluster.heal_network();
+    [1, 3].into_iter().for_each(|node| cluster.start_process(node));
+    assert_eq!(get_phase(&cluster, 1), Some(SplitPhase::Activated));
+    run_until_phase(&mut cluster, 1, SplitPhase::Detached);
+    cluster.check_recovery();
+}
+
 /// Returns a cluster in which the crash of node 3 keeps the others in the phase `activated`.
 fn start_activated_cluster() -> Simulation {
     let mut cluster = start_cluster(&[6]);
