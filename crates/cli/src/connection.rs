@@ -89,6 +89,10 @@ impl ClientArguments {
         Ok(false)
     }
 
+    pub fn ca_certificate_file(&self) -> Option<&Path> {
+        self.ca_certificate_file.as_deref()
+    }
+
     pub fn directory(&self) -> &Path {
         &self.directory
     }

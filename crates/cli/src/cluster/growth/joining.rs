@@ -56,8 +56,10 @@ impl<'a> Joiner<'a> {
             .flat_map(|record| &record.members)
             .filter(|member| replicas.iter().all(|new| new.member.name != member.name));
         let client = arguments.create_client_for(members.map(|it| it.url.clone()).collect())?;
+        let ca_file = arguments.ca_certificate_file().unwrap_or(cluster.ca_certificate_file());
         let probe_options = ClientOptions {
-            ca_certificates_pem: Some(read_file(cluster.ca_certificate_file())?.into()),
+            ca_certificates_pem: Some(read_file(ca_file)?.into()),
+            balancer_url: arguments.get_balancer_url().cloned(),
             timeout: arguments.timeout(),
             ..ClientOptions::default()
         };
