@@ -7,3 +7,70 @@
 2. **Is the [higher p99 on one shared disk](main-job-after-shards.md#a-regression-that-these-rates-missed) also there with a disk for each replica,** and are more commits its cause?
 3. **Why is the callers' p99 [30 times the replicas' own](sharded-rehearsals.md#sixteen-shards-on-96-machines) on machines with one core?** Six of those run beside the twelve, and the generators now count hedges and retries.
 4. **What limits a heal:** the links, the replicas' cores, or their memory?
+
+## The first run
+
+Twelve 8-core machines (AMD EPYC with AVX-512) had 1,317 MiB each and held 4 million memories. Twelve generators with six threads each routed directly, with HTTP/2 and TLS. Both builds had LTO, and each ran once.
+The two shards were 7e5f39f2, and the one group of twelve was release 0.4.0, twenty minutes later. All 835,986 and 347,339 verified answers were right.
+
+```sh
+python3 -m tools.peak init --shards 2 --memory-limit-mb 1317 --threads 6 --fault kill:r1-1@630+20 --fault pause:r2-2@715+20 \
+    --steps 20000x20,85000x920,130000x40,170000x40,210000x40,255000x40,300000x30,85000x80 ...
+```
+
+| At 85,000 a second | 0.4.0, seconds 220 to 420 | Two shards, the same seconds | Two shards, 320 to 620 | The limit for two shards |
+|---|---:|---:|---:|---:|
+| **CPU per operation, µs** | **348** | **234** | **242** | 81 |
+| Request threads | 183 | 155 | 160 | |
+| Compaction and merges | 89 | 33 | 34 | |
+| Commit and peers | 49 | 31 | 32 | |
+| Flushes, conflicts and the rest | 27 | 15 | 16 | |
+| Device reads per search | 2.7 | 1.2 | 1.3 | |
+| Search p50 / p99 at the callers, ms | 3.4 / 31 | 3.0 / 36 | 3.3 / 42 | One round trip |
+| Search p99 at the replica, at most, ms | 10 | 2.5 | 5 | |
+| Write p50 / p99 at the callers, ms | 21 / 74 | 21 / 60 | 22 / 71 | 7 |
+| Failed or over 1 s | 0 | 0 | 0 | |
+| Computing / network and other processes / disk / steal / idle, % | 32 / 14 / 4 / 7 / 44 | 22 / 13 / 2 / 5 / 59 | 22 / 13 / 2 / 6 / 57 | |
+| Commits / device flushes of all replicas, per write | 0.07 / 0.12 | | 0.10 / 0.12 | |
+| Hedges, % of calls | 0.22 | | 0.19 | |
+| Cache / uncounted memory, MiB | 694 / 312 | | 834 / 208 | |
+
+| Offered a second | 130,000 | 170,000 | 210,000 | 255,000 | 300,000 | 85,000 again, after 10 s |
+|---|---|---|---|---|---|---|
+| Two shards: succeeded | All | All | 205,700 | 209,500 | 168,900 | All |
+| CPU per operation, µs | 232 | 209 | 239 | 272 | 335 | 300 |
+| Search / write p99, ms | 33 / 101 | 41 / 136 | Failures / 621 | Failures / 738 | Failures | 50 / 110 |
+| Device reads per search | 1.6 | 1.6 | 2.1 | 3.0 | 4.1 | 2.1 |
+| Cache / uncounted memory, MiB | 780 / 208 | 753 / 222 | 682 / 291 | 626 / 330 | 535 / 395 | 698 / 238 |
+| Idle, % | 44 | 35 | 20 | 11 | 10 | 46 |
+| 0.4.0: search / write p99, ms | 125 / 354 | 0.9% failed | | | | |
+
+| Phase | Half / 90% / last, s | Limit, s | The five parts until 90% | The last one | Failed or over 1 s |
+|---|---|---:|---|---|---:|
+| Load | 20 / 23 / 23 | 2.8 | 24 / 14 / 3 / 4 / 56 | It waited for the generators. | |
+| After a kill of 20 s | 3 | 0.3 | 20 / 8 / 4 / 4 / 63 | | 0 |
+| After a pause of 20 s | 3 | 0.2 | 11 / 5 / 1 / 0 / 83 | | 0 |
+| After a region was cut off for 60 s, with its clients | 12 / 14 / 14 | 0.9 | 38 / 15 / 4 / 5 / 38 | It waited for its link. | 0 |
+
+- **Sharding gives a third of the CPU back, and the target of 160 µs is missed.** The request threads have two thirds of the cost, and their profile is flat: 30% of it is the kernel, and the hottest function of ours has 1.5%.
+  For 7,100 requests a second, a replica made 7,550 `writev`, 6,800 `recvfrom`, 5,300 `cachestat`, 3,650 `epoll_wait` and 3,400 `getrusage` calls.
+- **It fails at 210,000 a second, for lack of CPU.** The replica then has five of eight cores, the virtual network takes 1.5, and the request threads wait four cores' worth for one. Beyond that, throughput falls by a fifth, because the cache shrinks and retries spread each assistant over more replicas.
+  It recovered unaided, but with a cold cache and a backlog of compaction.
+- **One TCP connection limits the heal.** The receivers applied a flat 63,000 entries a second, or about 60 MB/s, with an index backlog of 0.2 and idle cores. That is close to Linux's largest default send buffer, 4 MiB, in each round trip of 80 ms. The other shard reached 95,000.
+  The links were up 2 s after the heal. The earlier guess that a heal takes the cache did not hold here: uncounted memory rose only to 279 MiB.
+- **The regression of the shared disk is absent.** Each replica made 200 commits a second at any rate that it could serve. The disks were nearly idle, so the write p50 of 22 ms is the pacing of commits, and not their cost.
+- **Tombstones take the cache.** The segment maps and row filters of one replica had 36 MiB after five minutes, 78 after ten and 165 after twenty.
+
+### The p99 at the callers is the hosts' steal
+
+Six 1-core machines held 125,000 memories in RAM, and served 1,330 and then 2,660 operations a second. Each second was classed by the machine that lost most time to its host.
+
+| Search / write p99 in ms, when that machine lost | Under 5% | 5 to 15% | 15 to 30% | More |
+|---|---|---|---|---|
+| 7e5f39f2, at 1,330 | 7 / 18 | 16 / 46 | 12 / 30 | 24 / 48 |
+| 7e5f39f2, at 2,660 | 11 / 23 | 15 / 33 | 17 / 37 | 78 / 125 |
+| 0.4.0, at 1,330 | 6 / 15 | 9 / 23 | 11 / 30 | 30 / 68 |
+| 0.4.0, at 2,660 | 12 / 25 | 23 / 44 | 16 / 34 | 44 / 96 |
+
+The guess that hedges to another region end those waits was wrong: under 0.7% of the calls were hedged, and at most 0.003% to another region. A request waits in the socket while its machine does not run, where the replica's own histogram cannot see it.
+On the 8-core machines, the twelve generators' search p99 was between 13 and 92 ms with a median of 22, although they used the same replicas, so their own hosts matter too. The summary now shows that spread.

@@ -74,6 +74,7 @@ def format_replica_figures(replicas: list[list[Sample]]) -> list[str]:
         f"cores by thread: {format_parts(rates, 'thread ', 1)}",
         f"reads/search by cause: {format_parts(rates, 'device_reads_total', searches)}",
         f"KB/search by cause: {format_parts(rates, 'device_read_bytes_total', searches * 1e3)}",
+        f"repeated calls/search: {format_parts(rates, 'call_retries_total', searches)}",
         f"MiB at the memory peak: {format_parts(largest, 'memory_', 2**20)}",
         f"refused attempts/s: {format_parts(rates, 'request_errors_total', 1)}",
     ]

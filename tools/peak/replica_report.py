@@ -15,7 +15,8 @@ SUFFIX = ".replica.xz"
 # The samples keep the series that the summary prints.
 KEPT_SERIES = re.compile(
     r"time$|cpu_seconds$|steal_seconds$|anonymous_bytes$|thread |disk_(read|written|flushes)"
-    r"|stored |requests_total|request_errors_total|device_read|memory_used|cache_capacity"
+    r"|stored |requests_total|request_errors_total|call_retries|device_read|memory_used"
+    r"|cache_capacity"
     r"|run_queue (request|commit|peer)|write_calls commit|network_|major_faults|replication_.*bytes"
     r'|request_duration_seconds_bucket.*"(search|add)"'
 )

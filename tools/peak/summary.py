@@ -41,6 +41,12 @@ class Run:
     def sum_window(self, window: range, *kinds: str) -> Results:
         return sum_results(self.timelines[kind][second] for kind in kinds for second in window)
 
+    def list_generator_p99s_ms(self, window: range) -> list[float]:
+        """Returns the search p99 of each generator, whose own machine can be what is slow."""
+        timelines = (merge_timelines([report], "searches") for report in self.generators)
+        totals = (sum_results(timeline[second] for second in window) for timeline in timelines)
+        return [total.find_quantile_ms(0.99) for total in totals]
+
     def print_window(self, window: range, by_replica: bool) -> None:
         replicas = {
             name: self.select_samples(each.samples, window) for name, each in self.replicas.items()

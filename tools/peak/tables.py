@@ -122,6 +122,9 @@ class Tables:
             "**CPU per operation, µs**": f"**{1e6 * sum(cores) / rate:.0f}**",
             "Its limit, µs": f"{limit_us:.0f}",
             "Search p50 / p99 at the callers, ms": format_latency(searches),
+            "Search p99 of a generator, least / median / most": format_spread(
+                run.list_generator_p99s_ms(window), 0
+            ),
             "Write p50 / p99 at the callers, ms": format_latency(writes),
             "Of that, the generators' own delay, ms": format_latency(delays),
             "Failed or over 1 s": format_share(total.count_slow(), total),
