@@ -44,7 +44,7 @@ use crate::transfer::{TransferOptions, run_transfer};
 use crate::width::{WidthOptions, run_width};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Measures a cluster and verifies its answers against brute force
 #[derive(Parser)]
