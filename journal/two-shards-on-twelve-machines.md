@@ -74,3 +74,13 @@ Six 1-core machines held 125,000 memories in RAM, and served 1,330 and then 2,66
 
 The guess that hedges to another region end those waits was wrong: under 0.7% of the calls were hedged, and at most 0.003% to another region. A request waits in the socket while its machine does not run, where the replica's own histogram cannot see it.
 On the 8-core machines, the twelve generators' search p99 was between 13 and 92 ms with a median of 22, although they used the same replicas, so their own hosts matter too. The summary now shows that spread.
+
+## The questions of the second run
+
+The framed protocol, a cheaper read path, new commit pacing and striped links have changed the answers above, and `cluster grow` now exists.
+
+1. **What do they gain at 85,000 a second, and where does the cluster fail now?** Release 0.4.0, HTTP/2 and forwarded requests run on the same machines.
+2. **Does the heal pass one connection's limit?**
+3. **How long does a growth from six machines to twelve take under load, and what do callers notice?** The copy, the split and the cleanup compete for each machine's own disk and 1,317 MiB, and one run has a real partition.
+   On one machine, a cluster that 0.4.0 had created grew in 21 s with 60,000 memories, through a kill and a paused region, and all 17,702 verified answers were right.
+4. **What does a generator cost at the 21,000 operations a second that each of forty must send?** Its cost is wake-ups and packets, which loopback hides.

@@ -1,5 +1,6 @@
 """Doubles the cluster of a run with `cluster grow`, while its traffic continues."""
 
+import contextlib
 import json
 import shutil
 import subprocess
@@ -8,8 +9,9 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from tools.peak.connection import ReplicaConnection
 from tools.peak.generator import kill_on_event
-from tools.peak.plan import Plan
+from tools.peak.plan import Member, Plan
 from tools.peak.start_time import wait_for_start_time
 
 GROWTH_FILE_NAME = "growth.events"
@@ -21,7 +23,7 @@ class GrowthCommand:
     """Works in a copy of the cluster's directory, so that no machine has to send files.
 
     Each new replica's machine prepares the growth when the traffic starts. All get the same names
-    and ports, because no member is added until `plan.growth_start_seconds`.
+    and ports, because no member is added until all of them run.
     """
 
     plan: Plan
@@ -44,6 +46,8 @@ class GrowthCommand:
             return
         if self.stop_event.wait(start_time + self.plan.growth_start_seconds - time.time()):
             return
+        if not all(map(self._wait_until_running, self.plan.new_members)):
+            return
         with (
             output_file.open("w") as output,
             subprocess.Popen(
@@ -60,6 +64,15 @@ class GrowthCommand:
             for line in process.stdout:
                 save_event(line.rstrip())
             save_event(f"exit status {process.wait()}")
+
+    def _wait_until_running(self, member: Member) -> bool:
+        connection = ReplicaConnection(member.url, self.cluster / "ca.crt", timeout_seconds=5)
+        while True:
+            with contextlib.suppress(OSError):
+                connection.send_request("GET", "/healthz")
+                return True
+            if self.stop_event.wait(POLL_INTERVAL_SECONDS):
+                return False
 
     def _wait_for_start_time(self) -> int | None:
         def pause() -> bool:
