@@ -130,7 +130,10 @@ pub async fn run_add_member(arguments: AddMemberArguments) -> Result<()> {
     }
     let existing = existing.map(|replica| replica.config.get_own_member()).transpose()?;
     let other_shards = map.records().iter().filter(|record| record.id != shard.id);
-    let all_others = other_shards.flat_map(|record| &record.members).chain(&others);
+    // A replica that `cluster grow` has prepared is no member yet, but has its address.
+    let local = cluster.replicas.iter().filter(|replica| replica.config.name != name);
+    let local = local.filter_map(|replica| replica.config.get_own_member().ok());
+    let all_others = other_shards.flat_map(|record| &record.members).chain(&others).chain(local);
     let initial_shard_id =
         existing.map_or(arguments.shard_id.unwrap_or_default(), |member| member.initial_shard_id);
     let member = Member { initial_shard_id, ..choose_address(&arguments, existing, all_others)? };

@@ -71,8 +71,11 @@ async fn supervise_replicas(
     let mut replicas = Vec::from_iter(&cluster.replicas);
     replicas.retain(|replica| !prepared.contains(replica.config.name));
     supervisor.start_members(&replicas)?;
-    wait_until_ready(cluster, supervisor).await?;
-    print_summary(cluster, &replicas, supervisor.members())?;
+    supervisor.start_prepared();
+    if !replicas.is_empty() {
+        wait_until_ready(cluster, supervisor).await?;
+        print_summary(cluster, &replicas, supervisor.members())?;
+    }
     while !supervisor.is_empty() {
         sleep(POLL_INTERVAL).await;
         supervisor.report_exits();

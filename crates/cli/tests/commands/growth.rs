@@ -144,6 +144,14 @@ fn cluster_up_does_not_wait_for_prepared_replicas() {
 }
 
 #[test]
+fn an_added_member_avoids_the_ports_of_prepared_replicas() {
+    let cluster = build_pair().with_dimension(8).start().unwrap();
+    run_line(&cluster, "cluster grow --all --at m --prepare").expect_success();
+    let output = run_line(&cluster, "cluster add extra --region r1").expect_success();
+    assert!(output.contains(&format!(":{}.", cluster["r2-1"].address.port() + 6)), "{output}");
+}
+
+#[test]
 fn invalid_options_write_nothing() {
     let cluster = build_pair().with_dimension(8).with_shard_boundaries(&["c"]).start().unwrap();
     for assistant in &ASSISTANTS[..3] {
