@@ -22,3 +22,4 @@ The text of an add mixes with an import [in the same way](added-text-misreported
 - Refusing an update of only the embedding until all members hold the memory's creation would stop the usual flow of an add followed by its embedding in every cut-off region.
 
 Since replicas of different releases no longer link, the objections about an upgrade have lapsed. The next thing to try is that such an update raises the metadata and `created_at` with the text, for adds too. The conflict rules and both checkers know raised positions only for the text, so that belongs with a change of those rules.
+Adds [no longer mix](../import-generations.md). For two imports, raising the metadata [was built](../single-fault-answers.md), and misreported it.
