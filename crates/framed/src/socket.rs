@@ -8,9 +8,9 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::frame::{LENGTH_BYTES, MAX_FRAME_BYTES, build_protocol_error};
 
-const INITIAL_READ_BYTES: usize = 8 << 10;
+const INITIAL_READ_BYTES: usize = 16 << 10;
 
-/// Its buffer grows whenever a read fills it, up to the size of the longest frame.
+/// Its buffer grows only for a frame that does not fit.
 #[derive(Default)]
 pub struct FrameReader {
     buffer: Vec<u8>,
@@ -26,7 +26,7 @@ impl FrameReader {
         context: &mut Context<'_>,
         stream: &mut (impl AsyncRead + Unpin),
     ) -> Poll<io::Result<()>> {
-        if self.end == self.buffer.len() {
+        if self.start == 0 && self.end == self.buffer.len() {
             let byte_count =
                 (2 * self.end).clamp(INITIAL_READ_BYTES, LENGTH_BYTES + MAX_FRAME_BYTES);
             self.buffer.reserve_exact(byte_count - self.end);

@@ -16,8 +16,8 @@ use futures_util::future::abortable;
 use recallstore_api::headers::Headers;
 use recallstore_api::message::RequestHead;
 use recallstore_framed::{
-    CHUNK_BYTES, ClientFrame, FrameReader, FrameWriter, MAX_INLINE_BODY_BYTES, ServerFrame,
-    StreamId, decode_frame,
+    ClientFrame, FrameReader, FrameWriter, MAX_INLINE_BODY_BYTES, ServerFrame, StreamId,
+    decode_frame,
 };
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
@@ -35,9 +35,7 @@ use crate::sharding::transport::ShardPeer;
 /// After this time in one poll, further requests get tasks. Those queue behind the work of other
 /// connections, show their delay to the admission, and can move to other event loops.
 const MAX_INLINE_DURATION: Duration = Duration::from_micros(500);
-const MAX_READS_PER_POLL: usize = 8;
-/// Pongs and refusals do not wait for the queue, so reading stops while it has this many bytes.
-const MAX_QUEUED_BYTES_FOR_READS: usize = MAX_QUEUED_BYTES + CHUNK_BYTES;
+const MAX_READS_PER_POLL: usize = 16;
 
 /// `peer` is the other replica if `stream` arrived on the peer port. `shutdown` has the same meaning
 /// as for `serve_clients`.
@@ -102,7 +100,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             if is_flushed && streams.start_batch(&mut self.writer) {
                 continue;
             }
-            let can_read = streams.count_queued_bytes() < MAX_QUEUED_BYTES_FOR_READS;
+            let can_read = streams.count_queued_bytes() < MAX_QUEUED_BYTES;
             if can_read && !is_drained || streams.shutdown != shutdown {
                 context.waker().wake_by_ref();
             }
@@ -122,7 +120,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let mut inline_deadline = None;
         for _ in 0..MAX_READS_PER_POLL {
             let Some(reader) = &mut self.reader else { return Ok(true) };
-            if self.dispatcher.streams.lock().count_queued_bytes() >= MAX_QUEUED_BYTES_FOR_READS {
+            // Pongs and refusals do not wait for room in the queue.
+            if self.dispatcher.streams.lock().count_queued_bytes() >= MAX_QUEUED_BYTES {
                 break;
             }
             if reader.poll_read(context, &mut self.stream)?.is_pending() {

@@ -17,9 +17,9 @@ use crate::http::response_body::ResponseBody;
 
 /// The first frame of a response is queued only while fewer bytes are. Until then its request keeps
 /// its permits, so the responses that a client does not read stay counted.
-pub(super) const MAX_QUEUED_BYTES: usize = 2 * CHUNK_BYTES;
-/// The same for further frames. It is lower, so that long responses leave room for short ones.
-const MAX_QUEUED_BYTES_FOR_DATA: usize = CHUNK_BYTES / 2;
+pub(super) const MAX_QUEUED_BYTES: usize = 24 << 10;
+/// The same for further frames. Long responses thus never fill the queue, and short ones pass them.
+const MAX_QUEUED_BYTES_FOR_DATA: usize = (MAX_QUEUED_BYTES - CHUNK_BYTES) / 2;
 
 pub(super) type SharedStreams = Arc<Mutex<Streams>>;
 
