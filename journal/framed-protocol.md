@@ -84,3 +84,8 @@ The second column is scaled so that the replica's own work keeps its share.
 
 **Wrong guess: binary requests on a connection with state save 20 to 24 µs.** The JSON of a request is mostly one base64 string, which SIMD code handles in 1.6 µs. No function of the request layer has more than 0.6% of the samples.
 They are slow because each request runs them with cold caches, and only [batching](poll-pacing.md) changes that.
+
+## What failed
+
+- **An evicted connection sent no `Close`** if it had been idle for longer than its grace period, because the deadline passed before the connection's task ran. A write that raced with the eviction had an unknown outcome. Only a loaded test run showed it.
+- **A stalled connection took 225 KiB,** although its slot counts 128. The test had 500 connections without a key, which sent long heads and read nothing. The read buffer had grown whenever a read filled it. With growth only for a long frame, and a shorter queue, it takes 148 KiB with its streams.

@@ -501,13 +501,17 @@ fn excess_connections_evict_the_oldest_idle_one() {
     let cluster = start_small_pair();
     let mut busy = connect_as_admin(&cluster);
     let open_write = busy.start_open_write();
-    // The memory budget allows 544 connections.
-    let mut idle = Vec::from_iter((0..600).map(|_| {
+    let open_idle = |_| {
         let mut client = connect_as_admin(&cluster);
         assert_eq!(client.send_request("GET /healthz", "").0, 200);
         client
-    }));
-    assert!(matches!(idle[0].read_event(), Event::Close { last_id: 1, .. }));
-    idle[0].assert_closed();
+    };
+    let mut oldest = open_idle(0);
+    // After its grace period, an evicted connection must still learn which requests were executed.
+    std::thread::sleep(Duration::from_millis(500));
+    // The memory budget allows 544 connections.
+    let _others = Vec::from_iter((0..600).map(open_idle));
+    assert!(matches!(oldest.read_event(), Event::Close { last_id: 1, .. }));
+    oldest.assert_closed();
     assert_eq!(busy.finish_write(open_write).0, 200);
 }

@@ -86,12 +86,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             let mut streams = self.dispatcher.streams.lock();
             (streams.connection_waker.take(), streams.shutdown)
         };
-        match shutdown {
-            Some(Shutdown::Immediate) => return Poll::Ready(Ok(())),
-            Some(Shutdown::Graceful) => {
-                self.dispatcher.start_closing("it is idle, evicted or stopping")
-            }
-            None => {}
+        if shutdown.is_some() {
+            self.dispatcher.start_closing("it is idle, evicted or stopping");
         }
         let is_drained = self.read_requests(context)?;
         loop {
@@ -99,6 +95,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             let mut streams = self.dispatcher.streams.lock();
             if is_flushed && streams.start_batch(&mut self.writer) {
                 continue;
+            }
+            if shutdown == Some(Shutdown::Immediate) {
+                return Poll::Ready(Ok(()));
             }
             let can_read = streams.count_queued_bytes() < MAX_QUEUED_BYTES;
             if can_read && !is_drained || streams.shutdown != shutdown {

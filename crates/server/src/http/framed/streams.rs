@@ -38,6 +38,7 @@ pub(super) struct Streams {
 pub(super) enum Shutdown {
     /// The connection answers its open streams first.
     Graceful,
+    /// The connection only writes what its socket takes at once.
     Immediate,
 }
 
