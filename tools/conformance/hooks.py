@@ -11,7 +11,7 @@ from urllib.parse import unquote, urljoin, urlsplit
 
 import requests
 import schemathesis
-from schemathesis.openapi.checks import RejectedPositiveData
+from schemathesis.openapi.checks import RejectedPositiveData, UseAfterFree
 
 # A request that matches the schema may be refused with these messages, and with no other.
 INEXPRESSIBLE_REFUSALS = {
@@ -101,6 +101,9 @@ def after_call(context, case, response):
 
 @schemathesis.hook
 def filter_failure(context, failure, case, response):
+    # The trace of a deleted memory shows its delete.
+    if isinstance(failure, UseAfterFree) and case.operation.path.endswith("/trace"):
+        return json.loads(response.text)["current"]["op"] != "delete"
     if not isinstance(failure, RejectedPositiveData):
         return True
     return not any(re.search(pattern, response.text) for pattern in INEXPRESSIBLE_REFUSALS)

@@ -10,9 +10,12 @@ from pathlib import Path
 import jsonschema
 import pytest
 
+from tools.blackbox.harness.cluster import ClusterOptions, start_cluster
+
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 MEMBERS = "/v1/cluster/members"
 REMOVAL = MEMBERS + "/{name}/remove"
+SPLIT = "/v1/shards/{shard_id}/split"
 MEMORY = "/v1/assistants/{assistant}/memories/{id}"
 
 
@@ -79,6 +82,8 @@ async def test_replica_conforms_to_its_document(cluster, tmp_path):
     document = await fetch_document(cluster)
     # A replica would dial generated addresses, and generated names could remove its peers.
     del document["paths"][MEMBERS], document["paths"][REMOVAL]
+    # A split needs four members, and would change the cluster of the other tests.
+    del document["paths"][SPLIT]
     # The stateful phase would not see that this route creates a deleted memory again, so the route
     # has a run of its own.
     del document["paths"][f"{MEMORY}/put"]
@@ -124,6 +129,32 @@ async def test_membership_changes_conform_to_the_document(cluster):
             content = document["paths"][template][method.lower()]["responses"]["200"]["content"]
             schema = content["application/json"]["schema"]
             jsonschema.validate(receipt, {**schema, "components": document["components"]})
+
+
+async def test_split_conforms_to_the_document(cluster, tmp_path):
+    document = await fetch_document(cluster)
+    operation = document["paths"][SPLIT]["post"]
+
+    def validate_content(value, description):
+        schema = description["content"]["application/json"]["schema"]
+        jsonschema.validate(value, {**schema, "components": document["components"]})
+
+    options = ClusterOptions(cluster.options.binary, 1, replicas_per_region=4, dimension=4)
+    async with start_cluster(tmp_path, options) as parent:
+        await parent.wait_until_connected()
+        for body, expected_status in [
+            ({"id": "s0", "boundary": "m"}, 404),
+            ({"id": "s", "boundary": "m", "upper_members": ["r1-1"]}, 412),
+            ({"id": "s", "boundary": "m", "upper_members": ["r1-1", "r1-2"]}, 200),
+        ]:
+            validate_content(body, operation["requestBody"])
+            path = SPLIT.format(shard_id=body["id"])
+            status, response = await parent.transport.send_request("r1-1", "POST", path, body)
+            assert status == expected_status, response
+            description = operation["responses"][str(status)]
+            if reference := description.get("$ref"):
+                description = document["components"]["responses"][reference.rsplit("/", 1)[1]]
+            validate_content(response, description)
 
 
 async def test_hooks_do_not_hide_a_wrong_document(cluster, tmp_path):

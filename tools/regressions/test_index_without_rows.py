@@ -6,7 +6,7 @@ import zlib
 from tools.regressions.support import ApiClient, purge_replicas, run_cli, run_cluster
 
 # The end of a run: its coverage, the offset, length and checksum of its footer, and a checksum.
-TRAILER = struct.Struct("<48sQIIQ")
+TRAILER = struct.Struct("<56sQIIQ")
 
 
 def rename_assistant(run_path, old_name, new_name):

@@ -31,7 +31,7 @@ implement_schema!(
     "One run of one replica, as `NAME.INCARNATION`.",
     pattern = r"^[a-z0-9-]{1,28}\.[0-9a-fA-F]{1,16}$"
 );
-implement_schema!(ReplicaName: String, "The name of a replica.");
+implement_schema!(ReplicaName: String, "The name of a replica.", pattern = "^[a-z0-9-]{1,28}$");
 implement_schema!(Sequence: Integer, "An entry's number in its origin.", format = INT64, minimum = 0);
 implement_schema!(ShardId: String, "The id of a shard.", pattern = "^s[01]{0,32}$");
 implement_schema!(Timestamp: String, "Nanoseconds since the Unix epoch.", pattern = "^[0-9]+$");
