@@ -75,7 +75,14 @@ Only the commit worker writes the record. The scrub used to, and could have repl
 
 A region that is cut off and restarts from snapshots taken before the split serves the parent's range, and takes writes for both children. A cleanup would then delete acknowledged writes. Such a replica stops when it is told to detach, and keeps its data.
 
-The first rule stopped every replica that was ready without the activation. That includes a replica whose log was cut at one corrupt byte, and which had only served reads. Now it stops only if it has logged something since it became ready. A log that is older than its configuration does not become ready at all.
+| Rule for a replica that is told to detach, and lacks the activation | Verdict |
+|---|---|
+| Stop if it is ready | The model's rule. It also stops a replica whose log was cut at one corrupt byte, and which has only served reads. And after a restart the replica is not ready, so it deletes the writes. |
+| Stop if it has logged something since it became ready | Built first. It fixes only the first flaw. |
+| Ask the members about its own origins | The holder of the second copy then follows the split, and gives its child the writer's origin as compacted ranges. That confirms the origin, and the writer deletes the last copy. |
+| Ask about all its origins, and wait without links until each is confirmed | Built, on the probes that an obsolete disk already sends. It needs no marker file, because the log itself is the evidence. |
+
+A disk that is still bootstrapping is exempt, since it has served nothing and can hold a sibling's entries from after the cut. A log that is older than its configuration does not become ready at all.
 
 ## The simulation
 

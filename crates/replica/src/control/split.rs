@@ -9,7 +9,7 @@ use recallstore_model::{
     DateTime, ErrorCode, Shard, ShardId, SplitPlan, SplitRecord, SplitRequest, StoreError,
 };
 use recallstore_replication::{Replicator, SplitStep};
-use recallstore_storage::{LogMarker, StorageError, StorageResult, Volume};
+use recallstore_storage::{StorageError, StorageResult, Volume};
 
 use super::default_boundary::find_default_boundary;
 use super::shard_state::ShardState;
@@ -68,16 +68,13 @@ impl Splitter {
         volume: Volume,
         store: Arc<Store>,
         replicator: &mut Replicator,
-    ) -> StorageResult<Self> {
+    ) -> Self {
         let applied = store.borrow_snapshot().shard_state.clone();
         replicator.set_configured_shard_id(config.shard.id);
         replicator.set_stored_shard(applied.stored().clone());
         // The first step finds out whether the log has corruption.
         replicator.apply_split_plans(applied.plans(), true);
-        if volume.has_log_marker(LogMarker::MissedSplit)? {
-            replicator.record_missed_split();
-        }
-        Ok(Self {
+        Self {
             restored_at: config.restored_at,
             host,
             volume,
@@ -85,7 +82,7 @@ impl Splitter {
             is_step_requested: false.into(),
             is_record_corrupt: false.into(),
             progress: Mutex::new(SplitProgress { applied, next_activation_at: Duration::ZERO }),
-        })
+        }
     }
 
     /// Returns the plan for the split of `parent_id` that is in force, or a new one. It blocks.
@@ -141,6 +138,7 @@ impl Splitter {
         context.update_replicator(&mut |replicator| {
             replicator.apply_split_plans(state.plans(), has_corruption);
             step = replicator.poll_split_step();
+            self.is_step_requested.fetch_or(replicator.has_assigned_shard(), Ordering::Release);
         });
         let previous = std::mem::replace(&mut progress.applied, state);
         if previous.served() != progress.applied.served() {
@@ -153,7 +151,6 @@ impl Splitter {
                 Ok(())
             }
             Some(SplitStep::Detach(shard)) => self.detach_shard(context, shard, progress),
-            Some(SplitStep::Stop) => self.record_missed_split(),
             None => Ok(()),
         };
         match result.and_then(|()| self.repair_record(progress.applied.stored())) {
@@ -220,14 +217,6 @@ impl Splitter {
         self.host.notify_shard_change();
         self.host.wake_worker(Worker::Compact);
         Ok(())
-    }
-
-    fn record_missed_split(&self) -> StorageResult<()> {
-        if self.volume.has_log_marker(LogMarker::MissedSplit)? {
-            return Ok(());
-        }
-        tracing::error!("this replica has served from a disk that is older than a split");
-        self.volume.set_log_marker(LogMarker::MissedSplit, true)
     }
 
     fn repair_record(&self, stored: &Shard) -> StorageResult<()> {

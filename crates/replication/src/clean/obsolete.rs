@@ -18,7 +18,7 @@ const MAX_PROBED_ORIGIN_COUNT: usize = 32;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CleanHello {
     state: CleanState,
-    /// Only from an obsolete disk: the origins whose last sequences it asks for.
+    /// Only from an obsolete disk, or one from before a split: the origins whose last sequences it asks for.
     probed_origins: Vec<Incarnation>,
     /// The answers to the `probed_origins` of the receiver's previous greeting.
     held_sequences: Vec<(Incarnation, Sequence)>,
@@ -80,15 +80,25 @@ impl Replicator {
         match self.compare_horizons(&hello.state) {
             Ok(()) => Ok(()),
             Err(ObsoleteDisk::Own) => {
-                self.record_held_sequences(&hello.held_sequences);
+                self.record_probe_answers(hello);
                 Err(AdmissionError::ObsoleteDisk(name))
             }
             Err(ObsoleteDisk::Peer) => {
                 tracing::debug!("refusing an obsolete peer");
-                self.clean.probes.by_peer.insert(name, hello.probed_origins.clone());
+                self.record_probe(name, hello);
                 Err(AdmissionError::ObsoletePeer(name))
             }
         }
+    }
+
+    /// Makes the next greetings to `name` answer the probe in its `hello`.
+    pub(crate) fn record_probe(&mut self, name: ReplicaName, hello: &CleanHello) {
+        self.clean.probes.by_peer.insert(name, hello.probed_origins.clone());
+    }
+
+    /// Whether the members have answered a probe of each origin with all that this disk has of it.
+    pub(crate) fn are_all_entries_confirmed(&self) -> bool {
+        self.list_probed_origins().is_empty()
     }
 
     /// Counts the entries of this obsolete disk that the members have reported as missing.
@@ -125,7 +135,7 @@ impl Replicator {
 
     /// Lists the origins that no member has reported in full, those without any report first.
     fn list_probed_origins(&self) -> Vec<Incarnation> {
-        if !self.is_obsolete() {
+        if !self.is_obsolete() && !self.has_missed_split() {
             return Vec::new();
         }
         let get_held =
@@ -140,15 +150,15 @@ impl Replicator {
         origins
     }
 
-    fn record_held_sequences(&mut self, held_sequences: &[(Incarnation, Sequence)]) {
+    pub(crate) fn record_probe_answers(&mut self, hello: &CleanHello) {
         let previous_count = self.count_obsolete_entries();
-        for &(origin, sequence) in held_sequences {
+        for &(origin, sequence) in &hello.held_sequences {
             let held = self.clean.probes.held_by_members.entry(origin).or_default();
             *held = sequence.max(*held);
         }
         let entry_count = self.count_obsolete_entries();
         if entry_count != previous_count {
-            tracing::warn!(entry_count, "this obsolete disk holds entries that the members lack");
+            tracing::warn!(entry_count, "this old disk holds entries that the members lack");
             self.is_view_stale = true;
         }
     }

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use recallstore_model::{
     Member, ReplicaName, Shard, ShardId, SplitPlan, SplitPlans, VersionVector,
@@ -15,6 +16,8 @@ use serde::{Deserialize, Serialize};
 use super::removal::holds_all;
 use super::{AdmissionError, MemberHello};
 use crate::peer::{Peer, find_peer};
+use crate::readiness::catch_up::RECONNECT_TIMEOUT;
+use crate::stream::receiver::Inbound;
 use crate::{Durability, Link, ReplicaState, Replicator};
 
 /// The plan in force for the stored shard of a heartbeat's sender.
@@ -34,8 +37,6 @@ pub enum SplitStep {
     Activate(SplitPlan),
     /// Durably store the shard, and then call `Replicator::set_stored_shard`.
     Detach(Shard),
-    /// Durably record that the log has missed a split, which has taken the replica out of service.
-    Stop,
 }
 
 #[derive(Default)]
@@ -49,13 +50,18 @@ pub(crate) struct SplitState {
     /// `None` without a plan, and while this replica blocks the barrier.
     pub report: Option<SplitReport>,
     cut: Option<Cut>,
-    /// This replica's shard according to the hello of a member that has detached.
-    assigned_shard: Option<Shard>,
+    assignment: Option<Assignment>,
     /// The former members that belong to the other children of finished splits.
     pub detached_names: BTreeSet<ReplicaName>,
     /// The replicas that are no peers, but may have to be told their shard.
     outside_members: BTreeMap<ReplicaName, Member>,
-    pub has_missed_split: bool,
+}
+
+/// This replica's shard according to the hello of a member that has detached.
+struct Assignment {
+    shard: Shard,
+    /// Each hello renews it. The sender may have lost its disk, and be unable to confirm anything.
+    expires_at: Duration,
 }
 
 /// The union of the members' vectors when each had reported the activation. It is fixed, so
@@ -114,7 +120,7 @@ impl Replicator {
             self.close_link(link);
         }
         let split = &mut self.membership.split;
-        split.assigned_shard.take_if(|assigned| !shard.id.is_ancestor_of(assigned.id));
+        split.assignment.take_if(|assignment| !shard.id.is_ancestor_of(assignment.shard.id));
         (split.stored_shard, split.report, split.cut) = (shard, None, None);
         self.assign_members();
     }
@@ -140,8 +146,8 @@ impl Replicator {
 
     /// Call periodically while the stored shard has a plan, and while `has_assigned_shard`.
     pub fn poll_split_step(&mut self) -> Option<SplitStep> {
-        if let Some(assigned) = self.membership.split.assigned_shard.clone() {
-            return Some(self.follow_assignment(assigned));
+        if self.has_assigned_shard() {
+            return self.poll_assigned_shard().map(SplitStep::Detach);
         }
         let Some(membership_digest) = self.find_barrier_digest() else {
             self.membership.split.cut = None;
@@ -163,13 +169,7 @@ impl Replicator {
 
     /// Whether a hello has named a descendant of the stored shard as this replica's shard.
     pub fn has_assigned_shard(&self) -> bool {
-        self.membership.split.assigned_shard.is_some()
-    }
-
-    /// Call at the start if an earlier process has executed `SplitStep::Stop`.
-    pub fn record_missed_split(&mut self) {
-        self.membership.split.has_missed_split = true;
-        self.is_view_stale = true;
+        self.membership.split.assignment.is_some()
     }
 
     /// Whether `name` belongs to another child of a finished split.
@@ -232,12 +232,21 @@ impl Replicator {
     pub(super) fn check_peer_shard(&mut self, hello: &MemberHello) -> Result<(), AdmissionError> {
         let (name, stored) = (hello.member.name, self.membership.split.stored_shard.clone());
         if hello.shard == stored {
-            return Ok(());
+            return if self.has_missed_split() {
+                Err(AdmissionError::MissedSplit(name))
+            } else {
+                Ok(())
+            };
         }
         let is_known = self.find_member(name).is_some() || self.is_detached(name);
-        if hello.shard.id.is_ancestor_of(stored.id) && hello.has_entries && !is_known {
-            // Its addition was lost, or has not arrived. The reply tells it its shard.
-            self.membership.split.outside_members.insert(name, hello.member.clone());
+        if hello.shard.id.is_ancestor_of(stored.id) && hello.has_entries {
+            // The reply tells the sender its shard, also if its addition is lost or has not arrived.
+            self.membership
+                .split
+                .outside_members
+                .entry(name)
+                .or_insert_with(|| hello.member.clone());
+            self.record_probe(name, &hello.clean);
         } else if stored.id.is_ancestor_of(hello.shard.id) && (is_known || hello.has_entries) {
             if hello.is_receiver_removed {
                 self.record_entry_counts(&hello.entry_counts);
@@ -256,24 +265,46 @@ impl Replicator {
             let candidates = [hello.receiver_shard.as_ref(), activated.as_ref()];
             if let Some(assigned) = candidates.into_iter().flatten().find(is_descendant) {
                 self.withdraw_removal_report(name);
-                self.membership.split.assigned_shard.get_or_insert_with(|| assigned.clone());
+                self.record_assignment(assigned.clone());
             }
+            self.record_probe_answers(&hello.clean);
         }
         let [found, expected] = [&hello.shard, &stored].map(Shard::to_string);
         Err(AdmissionError::WrongShard { name, found, expected })
     }
 
-    /// All members held the activation before the first one detached. So a replica that has taken writes
-    /// without it has an old disk, and a cleanup could remove the last copies of its writes.
-    fn follow_assignment(&mut self, assigned: Shard) -> SplitStep {
-        // A corrupt membership hides the activation, but then the replica takes no writes.
-        let may_have_writes = self.has_committed_since_ready() && !self.is_membership_corrupt();
+    /// Whether a hello has reported a split whose activation this disk lacks, although it has been
+    /// in service. All members held that activation, so the disk is old, and may have served since.
+    ///
+    /// Such a replica serves nothing and links to no peer. It follows the split only after the members
+    /// have confirmed each of its entries, because a cleanup could remove the last copies of writes.
+    pub(crate) fn has_missed_split(&self) -> bool {
         let split = &self.membership.split;
-        if split.has_missed_split || may_have_writes && split.served_id != assigned.id {
-            self.record_missed_split();
-            return SplitStep::Stop;
+        // A corrupt membership hides the activation, but then the replica takes no writes.
+        split.assignment.as_ref().is_some_and(|assignment| assignment.shard.id != split.served_id)
+            && !self.is_bootstrapping
+            && !self.is_membership_corrupt()
+    }
+
+    fn record_assignment(&mut self, shard: Shard) {
+        let expires_at = self.clock.get_monotonic_time() + RECONNECT_TIMEOUT;
+        self.membership.split.assignment = Some(Assignment { shard, expires_at });
+        if self.has_missed_split() {
+            self.list_links().into_iter().for_each(|link| self.close_link(link));
+            self.is_view_stale = true;
         }
-        SplitStep::Detach(assigned)
+    }
+
+    fn poll_assigned_shard(&mut self) -> Option<Shard> {
+        let has_queued_frames = self.inbound.values().any(Inbound::has_queued_frames);
+        if !self.has_missed_split() || self.are_all_entries_confirmed() && !has_queued_frames {
+            return Some(self.membership.split.assignment.as_ref()?.shard.clone());
+        }
+        let now = self.clock.get_monotonic_time();
+        let assignment = &mut self.membership.split.assignment;
+        self.is_view_stale |=
+            assignment.take_if(|assignment| now >= assignment.expires_at).is_some();
+        None
     }
 
     /// Returns the agreed membership digest if all members are ready and report the same plan.

@@ -17,8 +17,6 @@ pub enum LogMarker {
     Diverged,
     /// The log belongs to the shard `s`.
     Unsplit,
-    /// A process has served from this log, although the log is older than a split of its shard.
-    MissedSplit,
 }
 
 impl LogMarker {
@@ -29,7 +27,6 @@ impl LogMarker {
             Self::Removed => "removed",
             Self::Diverged => "diverged",
             Self::Unsplit => "unsplit",
-            Self::MissedSplit => "missed-split",
         }
     }
 }

@@ -284,7 +284,8 @@ pub fn check_service(simulation: &Simulation, node: usize) {
     let (machine, readiness) =
         (&simulation.nodes[node], simulation.get_replica(node).get_status().readiness);
     let has_cause = match readiness {
-        Readiness::MissedSplit => machine.has_older_log,
+        // R3 requires that this ends.
+        Readiness::MissedSplit => machine.has_older_log || machine.has_had_bit_flip,
         _ => machine.is_departing,
     };
     require!("P1", has_cause, "node {node} {readiness}");

@@ -329,11 +329,18 @@ fn a_region_that_took_writes_on_snapshots_from_before_the_split_stops_and_keeps_
     }
     cluster.run_for(3 * SECOND);
     put_text(&mut cluster, 0, UPPER, "written on a snapshot").unwrap();
+    cluster.run_for(SECOND);
+    // No process then remembers that it has served.
+    for node in 0..4 {
+        cluster.crash_process(node, Crash::PowerLoss);
+    }
     cluster.heal_faults();
     for _ in 0..2 {
-        cluster.run_for(3 * SECOND);
-        assert_eq!(cluster.get_replica(0).get_status().readiness, Readiness::MissedSplit);
-        assert!(cluster.is_stored(0, "written on a snapshot"));
+        cluster.run_for(15 * SECOND);
+        for node in 0..4 {
+            assert_eq!(cluster.get_replica(node).get_status().readiness, Readiness::MissedSplit);
+            assert!(cluster.is_stored(node, "written on a snapshot"));
+        }
         cluster.crash_process(0, Crash::PowerLoss);
         cluster.start_process(0);
     }
