@@ -362,6 +362,10 @@ impl Simulation {
                 let process = self.nodes[node].process.as_mut().expect("the end is open");
                 process.apply_delays.record_message(&message, &process.watermark, self.now);
                 match &message {
+                    // The handshake preceded a detach, so the link carries nothing (I4).
+                    Message::Heartbeat(heartbeat)
+                        if heartbeat.shard_id != process.replica.load_shard_state().stored().id => {
+                    }
                     Message::Heartbeat(heartbeat) => {
                         if end.peer_state.replace(heartbeat.state).is_none() {
                             let target = process.peer_targets.entry(peer).or_default();

@@ -277,9 +277,11 @@ impl Simulation {
                 let (mut backup, held) =
                     (self.copy_disk(node), self.nodes[node].held_since_wipe.clone());
                 self.schedule_fault_step(duration, move |this| {
-                    // The manual forbids a snapshot from before a split. A copy of the files is
-                    // allowed, because the replica recognizes it.
-                    if this.observations.splits.has_record_after(&held) {
+                    // Two snapshots from before a split can acknowledge writes that no other member
+                    // gets, so all but the first are copies of the files, which a start recognizes.
+                    if this.observations.splits.has_record_after(&held)
+                        && std::mem::replace(&mut this.operator.has_restored_early_snapshot, true)
+                    {
                         backup.mark_log_copied();
                     }
                     // A restore of one directory leaves runs that belong to another log.
