@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+from tools.blackbox.harness.ports import reserve_ports
 from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.partitions import partition_regions, wait_for_later_time
 from tools.regressions.sharded_cluster import run_sharded_cluster
@@ -136,3 +137,19 @@ async def test_index_rebuild_stays_within_a_small_memory_budget(tmp_path):
         await rebuild
         with check_promise():
             assert peak_bytes <= budget_mib << 20
+
+
+@mark_known_issue("each side of a partition registers the name with the members that it reaches")
+async def test_two_shards_do_not_add_one_name_in_a_partition(tmp_path):
+    async with run_sharded_cluster(tmp_path, ["m"], region_count=1) as cluster:
+        cluster.network.reset_links(cluster.get_boundary_links(cluster.list_members("s0")))
+        statuses = []
+        with reserve_ports(2) as port:
+            member = {"name": "added", "region": "r1", "url": f"http://127.0.0.1:{port}"}
+            member["peer_address"] = f"127.0.0.1:{port + 1}"
+            for shard_id in ("s0", "s1"):
+                request = "POST", "/v1/cluster/members", member | {"initial_shard_id": shard_id}
+                status, _ = await cluster.send_request(cluster.list_members(shard_id)[0], *request)
+                statuses.append(status)
+        with check_promise():
+            assert statuses != [200, 200]
