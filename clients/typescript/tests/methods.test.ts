@@ -189,7 +189,7 @@ test("a write whose URL or header is too long for nginx is refused", async () =>
     client.addMemory("a".repeat(9000), "text"),
     client.createSession(token).addMemory("ada", "text"),
   ];
-  for (const call of calls) await assert.rejects(call, { name: "RefusedError" });
+  await Promise.all(calls.map((call) => assert.rejects(call, { name: "RefusedError" })));
 });
 
 test("a refusal has its code, and the request id that the replica received", async () => {
