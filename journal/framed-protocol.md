@@ -89,3 +89,4 @@ They are slow because each request runs them with cold caches, and only [batchin
 
 - **An evicted connection sent no `Close`** if it had been idle for longer than its grace period, because the deadline passed before the connection's task ran. A write that raced with the eviction had an unknown outcome. Only a loaded test run showed it.
 - **A stalled connection took 225 KiB,** although its slot counts 128. The test had 500 connections without a key, which sent long heads and read nothing. The read buffer had grown whenever a read filled it. With growth only for a long frame, and a shorter queue, it takes 148 KiB with its streams.
+- **A ping waited behind a long body** in the buffer of a proxy on a slow link, so a forwarder took the member for silent, and the write got 504. HTTP/2 had the same fault. Now any frame answers a ping, and a member acknowledges each chunk of a body with a pong.

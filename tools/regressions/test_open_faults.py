@@ -50,18 +50,6 @@ async def test_batch_with_an_opaque_key_is_not_reported_as_lost_to_itself(tmp_pa
             assert trace["conflicts"] == []
 
 
-@mark_known_issue("the ping waits behind the batch in the proxy's buffer", is_deterministic=False)
-async def test_large_forwarded_batch_crosses_a_slow_link(tmp_path):
-    puts = [{"op": "put", "id": str(index), "text": "x" * 60_000} for index in range(50)]
-    async with run_sharded_cluster(tmp_path, ["m"], region_count=1) as cluster:
-        links = cluster.get_boundary_links(cluster.list_members("s0"))
-        request = "POST", "/v1/assistants/zoe/batch", {"operations": puts}
-        with cluster.network.limit_bandwidth(links, 500_000):
-            status, _ = await cluster.send_request(cluster.list_members("s0")[0], *request)
-        with check_promise():
-            assert status == 200
-
-
 @mark_known_issue("a resumed replica can copy the keys of an outdated one", is_deterministic=False)
 async def test_connected_shard_refuses_a_key_that_was_revoked_during_its_pause(tmp_path):
     async with run_sharded_cluster(tmp_path, ["h", "p"], region_count=1) as cluster:

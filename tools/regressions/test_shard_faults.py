@@ -146,3 +146,13 @@ async def test_updates_with_an_etag_do_not_wait_for_the_backlog_of_a_heal(tmp_pa
                 body, headers = {"text": "coffee"}, {"If-Match": etag}
                 receipt = await cluster.wait_for_success("r1-1", "PATCH", path, body, headers)
                 assert receipt["origin"].startswith("r1-")
+
+
+async def test_large_forwarded_batch_crosses_a_slow_link(tmp_path):
+    puts = [{"op": "put", "id": str(index), "text": "x" * 60_000} for index in range(50)]
+    async with run_sharded_cluster(tmp_path, ["m"], region_count=1) as cluster:
+        links = cluster.get_boundary_links(cluster.list_members("s0"))
+        request = "POST", "/v1/assistants/zoe/batch", {"operations": puts}
+        with cluster.network.limit_bandwidth(links, 500_000):
+            status, _ = await cluster.send_request(cluster.list_members("s0")[0], *request)
+        assert status == 200

@@ -7,11 +7,12 @@ use std::{fmt, io};
 
 use bytes::Bytes;
 use http::StatusCode;
+use parking_lot::MutexGuard;
 use recallstore_api::headers::Headers;
 use recallstore_api::message::{Request, ResponseHead};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::driver::{Driver, SharedState, Stream};
+use crate::driver::{Driver, SharedState, State, Stream};
 use crate::frame::{
     ClientFrame, MAX_FRAME_BYTES, MAX_INLINE_BODY_BYTES, STREAM_WINDOW_BYTES, StreamId,
 };
@@ -62,7 +63,7 @@ impl Connection {
 
     /// Whether the connection takes further requests.
     pub fn is_open(&self) -> bool {
-        self.0.0.lock().close_cause.is_none()
+        self.lock_state().close_cause.is_none()
     }
 
     /// Sends `request` and waits for the head of its response. Dropping the future or the body
@@ -92,23 +93,28 @@ impl Connection {
         Ok((response.head, body))
     }
 
-    /// Returns whether the server has answered, or false if the connection has ended. Only one ping
-    /// may wait at a time.
+    /// Returns true at the server's next frame of any kind, because the pong can queue behind a long
+    /// body. Returns false if the connection has ended. Only one ping may wait at a time.
     pub async fn send_ping(&self) -> bool {
-        let pong_count = {
-            let mut state = self.0.0.lock();
+        let previous_count = {
+            let mut state = self.lock_state();
             state.queue_frame(&ClientFrame::Ping);
-            state.pong_count
+            state.received_frame_count
         };
         poll_fn(|context| {
-            let mut state = self.0.0.lock();
-            if state.pong_count > pong_count || state.has_ended {
-                return Poll::Ready(state.pong_count > pong_count);
+            let mut state = self.lock_state();
+            let has_answered = state.received_frame_count > previous_count;
+            if has_answered || state.has_ended {
+                return Poll::Ready(has_answered);
             }
             state.ping_waker = Some(context.waker().clone());
             Poll::Pending
         })
         .await
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.0.0.lock()
     }
 
     /// Returns `None` if the head of `request` does not fit in a frame.
@@ -123,7 +129,7 @@ impl Connection {
             if is_inline { (&body[..], Bytes::new()) } else { (&[][..], body.clone()) };
         let deferred_byte_count = deferred_body.len();
 
-        let mut state = self.0.0.lock();
+        let mut state = self.lock_state();
         if let Some(cause) = state.close_cause.clone() {
             return Err(SendError { was_sent: false, cause });
         }
@@ -160,7 +166,7 @@ impl ResponseBody {
         let Some(id) = self.open_id else { return Ok(None) };
         if self.uncredited_bytes >= CREDIT_BATCH_BYTES {
             let byte_count = std::mem::take(&mut self.uncredited_bytes);
-            self.connection.0.0.lock().queue_frame(&ClientFrame::Credit { id, byte_count });
+            self.connection.lock_state().queue_frame(&ClientFrame::Credit { id, byte_count });
         }
         let chunk = self.wait_for_stream(|stream| stream.chunks.pop_front()).await?;
         self.uncredited_bytes += chunk.as_ref().map_or(0, Bytes::len);
@@ -188,7 +194,7 @@ impl ResponseBody {
     ) -> Result<Option<T>, SendError> {
         poll_fn(|context| {
             let Some(id) = self.open_id else { return Poll::Ready(Ok(None)) };
-            let mut state = self.connection.0.0.lock();
+            let mut state = self.connection.lock_state();
             let stream = state.streams.get_mut(&id).expect("only its reader removes a stream");
             let value = take(stream);
             match &stream.end {
@@ -212,7 +218,7 @@ impl ResponseBody {
 impl Drop for ResponseBody {
     fn drop(&mut self) {
         let Some(id) = self.open_id else { return };
-        let mut state = self.connection.0.0.lock();
+        let mut state = self.connection.lock_state();
         if state.streams.remove(&id).is_some_and(|stream| stream.end.is_none()) {
             state.queue_frame(&ClientFrame::Cancel { id });
         }

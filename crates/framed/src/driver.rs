@@ -29,7 +29,7 @@ pub(crate) struct State {
     pub close_cause: Option<Arc<io::Error>>,
     pub has_ended: bool,
     pub is_unreferenced: bool,
-    pub pong_count: u64,
+    pub received_frame_count: u64,
     pub ping_waker: Option<Waker>,
     queued_frames: Vec<u8>,
     /// No byte of a later request has been passed to the socket.
@@ -86,6 +86,8 @@ impl State {
     }
 
     fn handle_frame(&mut self, frame: ServerFrame<'_>) -> io::Result<()> {
+        self.received_frame_count += 1;
+        wake_task(&mut self.ping_waker);
         let build_error = |id| build_protocol_error(format!("response {id} is malformed"));
         match frame {
             ServerFrame::Response { id, status, headers, total_byte_count, body } => {
@@ -120,10 +122,7 @@ impl State {
             ServerFrame::Abort { id } => {
                 self.fail_stream(id, true, "the server has aborted the response");
             }
-            ServerFrame::Pong => {
-                self.pong_count += 1;
-                wake_task(&mut self.ping_waker);
-            }
+            ServerFrame::Pong => {}
             ServerFrame::Close { last_id, reason } => {
                 let message = format!("the server is closing the connection: {reason:?}");
                 let cause = self.close_cause.insert(io::Error::other(message).into());

@@ -76,24 +76,16 @@ pub enum ServerFrame<'a> {
         is_last: bool,
     },
     /// Asks for the deferred body of a request.
-    Continue {
-        id: StreamId,
-    },
+    Continue { id: StreamId },
     /// Ends the stream without executing its request.
-    Refuse {
-        id: StreamId,
-    },
+    Refuse { id: StreamId },
     /// Ends the stream before the end of its response's body.
-    Abort {
-        id: StreamId,
-    },
+    Abort { id: StreamId },
+    /// Answers a ping, or shows that a long body is still arriving.
     Pong,
     /// The server executes no request after `last_id`, and closes the connection once the other
     /// streams have ended.
-    Close {
-        last_id: StreamId,
-        reason: &'a str,
-    },
+    Close { last_id: StreamId, reason: &'a str },
 }
 
 /// serde would otherwise write a slice one byte at a time.

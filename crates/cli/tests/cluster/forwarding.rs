@@ -67,7 +67,7 @@ fn every_route_of_an_assistant_works_through_another_shard() {
         "k is 0",
     );
 
-    // Both the request and the response exceed the windows of HTTP/2.
+    // Both the request and the response exceed the window of a stream.
     let build_put =
         |index| json!({"op": "put", "id": format!("{index:03}"), "text": "t".repeat(60_000)});
     let operations: Value = (0..100).map(build_put).collect();

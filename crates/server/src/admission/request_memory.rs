@@ -11,7 +11,7 @@ use crate::admission::fair_semaphore::{FairLimits, FairPermit, FairSemaphore, Sh
 use crate::admission::tenant::Tenant;
 use crate::http::ApiResult;
 
-/// The size of a connection or HTTP/2 stream includes this much for its request. So a usual search
+/// The size of a connection or stream includes this much for its request. So a usual search
 /// or write touches no shared counter.
 const PREPAID_BYTES: usize = 32 << 10;
 const MAX_SMALL_BYTES: usize = 512 << 10;

@@ -193,8 +193,13 @@ impl Dispatcher {
                 self.start_request(stream, head, upload, is_inline);
             }
             ClientFrame::Data { id, bytes } => {
-                if !self.streams.lock().receive_data(id, bytes) {
+                let mut streams = self.streams.lock();
+                if !streams.receive_data(id, bytes) {
                     return build_error(id, "sent more of its body than it was asked for");
+                }
+                // On a slow link, a forwarder's ping can wait behind the body beyond its timeout.
+                if self.peer.is_some() {
+                    streams.queue_frame(&ServerFrame::Pong);
                 }
             }
             ClientFrame::Credit { id, byte_count } => {
