@@ -69,8 +69,13 @@ impl Cleanup {
             CLEANUP_MARKER.write_values(volume, finished)?;
         }
         let values @ [depth, next_segment, next_row_run] = CLEANUP_MARKER.read_values(volume)?;
-        if values == finished || depth != shard_depth as u64 {
-            return Ok((Self::default(), if values == finished { shard_depth } else { 0 }));
+        // The index directory can come from an older copy than the log. Only its runs are then rewritten.
+        let has_foreign_run = shard_depth > 0
+            && (snapshot.layout.index_runs.iter())
+                .any(|run| run.has_foreign_assistant(&snapshot.stored_shard));
+        let is_finished = values == finished && !has_foreign_run;
+        if is_finished || depth != shard_depth as u64 {
+            return Ok((Self::default(), if is_finished { shard_depth } else { 0 }));
         }
         let [next_segment, next_row_run] = [next_segment, next_row_run].map(LogPosition);
         Ok((Self { shard_depth, next_segment, next_row_run, ..Self::default() }, 0))

@@ -347,6 +347,21 @@ fn a_region_that_took_writes_on_snapshots_from_before_the_split_stops_and_keeps_
 }
 
 #[test]
+fn an_index_from_before_the_split_is_cleaned_again() {
+    let mut cluster = start_cluster(&[4]);
+    crate::put_memories(&mut cluster, 0, 40);
+    cluster.wait_for_convergence();
+    let snapshot = cluster.copy_disk(0);
+    cluster.propose_split(0, "m").unwrap();
+    cluster.wait_for_convergence();
+    cluster.crash_process(0, Crash::Kill);
+    cluster.restore_directories(0, &snapshot, &[Directory::Index]);
+    cluster.start_process(0);
+    assert_eq!(get_phase(&cluster, 0), Some(SplitPhase::Detached));
+    cluster.check_recovery();
+}
+
+#[test]
 fn a_single_snapshot_from_before_the_split_catches_up_in_its_child() {
     let mut cluster = start_cluster(&[4]);
     let snapshot = cluster.copy_disk(1);
