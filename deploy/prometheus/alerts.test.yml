@@ -97,6 +97,22 @@ tests:
             exp_annotations:
               summary: A certificate expires within 21 days. Peers and clients then cannot connect.
 
+  - name: stalled checkpoints fire after one and a half retentions
+    interval: 1m
+    input_series:
+      - { series: 'recallstore_clean_time_age_seconds{instance="stalled"}', values: "950400x120" }
+      - { series: 'recallstore_clean_time_age_seconds{instance="normal"}', values: "604800x120" }
+      - { series: 'recallstore_tombstone_retention_seconds{instance="stalled"}', values: "604800x120" }
+      - { series: 'recallstore_tombstone_retention_seconds{instance="normal"}', values: "604800x120" }
+    alert_rule_test:
+      - alertname: RecallstoreCheckpointsStalled
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: { instance: stalled, severity: warning }
+            exp_annotations:
+              summary: The last checkpoint is 11d 0h 0m 0s old, so no further tombstones expire.
+              runbook: docs/runbooks.md#tombstones-that-do-not-expire
+
   - name: id memory fires near its limit or three days before it, and not for a steady or a new store
     interval: 1m
     input_series:

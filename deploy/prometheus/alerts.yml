@@ -58,6 +58,15 @@ groups:
           summary: The stored ids and tombstones will soon fill their share of the RAM. New ids can then be refused.
           runbook: docs/sizing.md#ram
 
+            # A checkpoint waits for the periodic erasure, so its age can approach one retention.
+      - alert: RecallstoreCheckpointsStalled
+        expr: recallstore_clean_time_age_seconds > 1.5 * recallstore_tombstone_retention_seconds
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: The last checkpoint is {{ $value | humanizeDuration }} old, so no further tombstones expire.
+          runbook: docs/runbooks.md#tombstones-that-do-not-expire
+
       - alert: RecallstoreMemoryAboveBudget
         # Unless memory_budget_mb is set, the cache may grow beyond its two thirds of the budget.
         expr: >-
