@@ -86,6 +86,13 @@ impl Simulation {
                 tracing::debug!(node, "disk: replacing an obsolete one");
                 self.crash_and_restart(node);
                 self.wipe_disk(node);
+                // An archived copy can return writes that an earlier fault has destroyed. W1 still
+                // requires the acknowledged ones.
+                if !self.is_fault_phase
+                    && self.nodes[node].disk.lock().image.iter_files().next().is_some()
+                {
+                    self.replace_disk(node);
+                }
             } else if status.readiness == Readiness::Ready && unlinked_count <= obsolete_count
                 || !self.is_fault_phase && !is_obsolete(&status)
             {
