@@ -1,0 +1,45 @@
+# Tombstones are dropped below a horizon that all members have verified
+
+## Problem
+
+Every deleted id kept about 330 bytes of disk and 27 of RAM forever, and compaction read all of them. Dropping a tombstone by its age alone revives the memory as soon as a disk with the old version returns.
+
+## Decision
+
+1. **Clean time.** A disk is clean at a time if it stores no version below an earlier delete. Each member measures that with a scan of its rows, after two [report rounds](../crates/replication/src/report_round.rs) have fixed the writes that precede the time.
+   The result is two key lifetimes below the version clock at most, because a timestamped key can backdate a write.
+2. **Checkpoints.** Four times in a retention, the member with the lowest name logs the minimum, with a *cut*: the entries that all members held after their scans. A checkpoint names the *horizon*, which is the time of one that is a retention older, in running time.
+3. **Links.** Linked disks take the lower clean time, and store it before they subscribe to a new origin. A disk whose clean time is below a horizon is *obsolete*, and gets no link.
+4. **Generations.** An import takes the horizon as its generation, and an add 1 ms more. Otherwise it would be live on a replica that has dropped the tombstone, and dead on one that has not.
+5. **The drop.** A merge first joins the runs past the checkpoint. The replica then stores the *drop point*, drops the deletes from the log, and lets later merges omit their rows and index records. Each run records the horizon that it was written under, so a restored old run is discarded.
+
+Three details came from counterexamples:
+
+- **A delete must be in the cut of the horizon's own checkpoint,** not only in that of the checkpoint that names it. An old delete can return from an old disk after the scans, while a copy of another disk still stores its put.
+- **The runs are merged before the log is rewritten.** In the other order, a restart can meet an index record of a put whose delete is only a compacted range.
+- **A horizon is announced to all members before it is logged.** Otherwise a member that lacks the record admits an old disk, takes its clean time, and becomes obsolete with it.
+
+Only a purge removes every version below a delete, so purges run twice in a retention while tombstones exist. At the defaults that is rarer than the erasure deadline requires. The rows of idempotency keys stay for two key lifetimes.
+
+## The two limits
+
+| Limit | What was done | What remains |
+|---|---|---|
+| Obsolete disks that reach only each other take writes, which are lost. | After a downtime of one retention, a majority of the region no longer makes a replica ready. | Snapshots from before the first checkpoint, wrong wall clocks, or old disks on all members that they know. The replica reports how many entries only it holds. |
+| A partition just after a checkpoint gives two creations of one id different generations, so they do not merge. | A horizon takes effect 10 s after its record, so only a partition that starts before the record arrives has this effect. | The lower creation loses with its updates, and C5 reports them. |
+
+Rejected for the second limit: a generation that changes at fixed times (any partition across such a time has the effect), treating old tombstones as absent by their time alone (replicas disagree while their clocks do),
+a filter of dropped ids (it grows forever), and refusing creations until all members confirm the horizon (a cut-off region must take writes).
+
+## Measurements
+
+CURVE
+
+## Verification
+
+The simulator's model keeps every tombstone, so each read checks that nothing returns. Seeds from 1,000,000,000 on use a retention of 2 to 5 s, return archived disks and directories of any age, and roll several disks back during a resync.
+Checker E5 requires that no usable disk, archived ones included, stores a version below a dropped delete, and that all tombstones go once the faults stop.
+
+SEEDS
+
+Once a member has been added, the simulator replaces only one log at a time, because several old disks that do not know that member are the remainder of the first limit.
