@@ -55,4 +55,4 @@ On tmpfs, with the same memory budget of 61 MiB and 1,500 searches a second. CPU
 ## What stands in the way
 
 The expectation was that the cost would level off, because the interval between passes grows with the stored bytes. It does not in this benchmark, whose passes start every 18 s by time and read every tombstone.
-Merges rewrite every tombstone in the rows and in the index, and every idempotency key. Only dropping tombstones makes the curves flat.
+Merges rewrite every tombstone in the rows and in the index, and every idempotency key. Only [dropping tombstones](tombstone-horizon.md) makes the curves flat.

@@ -33,13 +33,27 @@ a filter of dropped ids (it grows forever), and refusing creations until all mem
 
 ## Measurements
 
-CURVE
+`tools.peak steady-state --memories 150000 --memory-limit-mb 218 --steps 29000x445` on a disk: 8,500 writes a second, so a turnover takes 44 s. The history retention and the key lifetime were 4 s, and the tombstone retention 22 s.
+CPU is that of compaction and merges per applied write. RAM is that of the segment maps and row filters. Eight runs shared an otherwise idle machine with 32 cores, built without LTO. The table has two equal ones, whose verified answers were all right.
+
+| Turnover | µs | µs of the whole replica | MB of disk | MiB of RAM | MiB of the process |
+|---|---|---|---|---|---|
+| 1 | 19.6 / 20.8 | 100 / 102 | 508 / 509 | 1.9 / 1.9 | 133 / 140 |
+| 2 | 30.0 / 29.5 | 110 / 107 | 596 / 597 | 4.5 / 4.5 | 158 / 159 |
+| 3 | 32.1 / 32.3 | 108 / 106 | 622 / 617 | 5.3 / 5.2 | 163 / 159 |
+| 5 | 33.3 / 31.2 | 112 / 110 | 630 / 631 | 5.8 / 5.8 | 159 / 162 |
+| 7 | 30.8 / 33.1 | 106 / 108 | 688 / 682 | 5.9 / 5.8 | 162 / 163 |
+| 9 | 32.0 / 32.4 | 107 / 112 | 635 / 642 | 6.2 / 6.2 | 162 / 160 |
+| 10 | 31.7 / 32.3 | 116 / 117 | 633 / 644 | 6.2 / 6.3 | 162 / 161 |
+
+From turnover 3 to 10, the CPU of compaction, the disk and the process's memory stay within 5%, and the whole replica's CPU within 10%. **The maps and filters grow by 17 to 21%,** mostly before turnover 5.
+**The target of 25 µs is missed.** The scan for checkpoints adds 1 µs.
 
 ## Verification
 
 The simulator's model keeps every tombstone, so each read checks that nothing returns. Seeds from 1,000,000,000 on use a retention of 2 to 5 s, return archived disks and directories of any age, and roll several disks back during a resync.
 Checker E5 requires that no usable disk, archived ones included, stores a version below a dropped delete, and that all tombstones go once the faults stop.
 
-SEEDS
+
 
 Once a member has been added, the simulator replaces only one log at a time, because several old disks that do not know that member are the remainder of the first limit.
