@@ -15,18 +15,22 @@ const RETENTION: Duration = Duration::from_secs(4);
 
 /// Returns a cluster that stores the memory "drink", and has a horizon.
 fn start_with_horizon(region_sizes: &[usize]) -> Simulation {
+    start_with_retention(region_sizes, RETENTION)
+}
+
+fn start_with_retention(region_sizes: &[usize], retention: Duration) -> Simulation {
     let mut parameters = Parameters::for_script(region_sizes);
     parameters.settings = Settings {
         history_retention: Duration::from_secs(1),
         min_key_lifetime: Duration::from_secs(1),
-        tombstone_retention: RETENTION,
+        tombstone_retention: retention,
         ..parameters.settings
     };
     parameters.drops_tombstones = true;
     let mut cluster = Simulation::new(parameters);
     cluster.wait_for_convergence();
     cluster.put_memory(0, "drink", "tea").unwrap();
-    cluster.run_for(3 * RETENTION);
+    cluster.run_for(3 * retention);
     cluster
 }
 
@@ -39,6 +43,13 @@ fn restart_from_image(cluster: &mut Simulation, node: usize, image: &Image, part
     cluster.crash_process(node, Crash::Kill);
     cluster.restore_directories(node, image, parts);
     cluster.start_process(node);
+}
+
+/// S1 compares the answer, if there is one, with the model.
+fn send_checked_get(cluster: &mut Simulation, node: usize, id: &str) {
+    let session = cluster.create_session();
+    cluster.send_get(session, node, id);
+    cluster.run_for(Duration::from_secs(1));
 }
 
 fn get_readiness(cluster: &Simulation, node: usize) -> Readiness {
@@ -58,6 +69,17 @@ fn an_id_can_be_imported_again_once_its_tombstone_is_dropped() {
 }
 
 #[test]
+fn a_tombstone_stays_for_a_retention_that_is_longer_than_the_checkpoints_take() {
+    let mut cluster = start_with_retention(&[2], 15 * RETENTION);
+    delete_memory(&mut cluster, 0, "drink");
+    for _ in 0..15 {
+        cluster.run_for(RETENTION);
+        cluster.compact_nodes(0..2);
+    }
+    cluster.check_tombstones_are_dropped();
+}
+
+#[test]
 fn an_import_stays_live_on_a_replica_that_still_stores_the_tombstone() {
     let mut cluster = start_with_horizon(&[2, 1]);
     cluster.starve_worker(2, Worker::Merge, 10 * RETENTION);
@@ -65,6 +87,7 @@ fn an_import_stays_live_on_a_replica_that_still_stores_the_tombstone() {
     cluster.run_for(6 * RETENTION);
     assert_eq!(import_memory(&mut cluster, 0, "drink", "coffee"), Created);
     cluster.run_for(Duration::from_secs(1));
+    send_checked_get(&mut cluster, 2, "drink");
     assert!(cluster.get_text(2, "drink").unwrap().ends_with("coffee"));
     cluster.check_recovery();
 }
@@ -108,6 +131,7 @@ fn an_obsolete_disk_is_refused_and_reports_the_entries_that_only_it_holds() {
     cluster.check_tombstones_are_dropped();
     restart_from_image(&mut cluster, 2, &snapshot, &Directory::ALL);
     cluster.run_for(RETENTION);
+    send_checked_get(&mut cluster, 2, "drink");
     let readiness = get_readiness(&cluster, 2);
     assert!(
         matches!(readiness, Readiness::Obsolete { unreplicated_entry_count: 1.. }),
