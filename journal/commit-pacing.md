@@ -52,3 +52,26 @@ Rejected on paper: a token bucket, because it limits a sequential writer to the 
 
 - At load, a write waits for the interval of its origin and for that of one peer. Release 0.4.0 waited for the first of three peers, so with four replicas in a region its p50 was 2 ms lower, and one slow sync did not reach its p99.
 - Three replicas at 1,000 a second make a third more syncs than with 0.4.0, because each second copy has its own commit. That is the price of a p50 of 2 ms instead of 13.
+- In one run at 40,000 a second, twelve replicas had a write p50 of 16 ms and a p99 of 27, so the earlier p99 of 46 did not recur. The interval was at its maximum there before too, so this change does not explain that.
+- On one intermediate commit, seed 8000041 exceeded the simulator's bound on unflushed bytes (W5) by 124 of 11,876. It was not diagnosed, and later commits change its schedule. The bound has no term for member changes, which bypass the backlog.
+
+## The rest of a commit's cost
+
+Outside the request threads, six replicas at 20,000 a second need 55 to 62 µs per operation without LTO, against a target near 40. Twelve at 3,000 need about 500.
+
+**A wrong guess was that the second sync matters.** `experiments/commit-cost/skip_second_sync.c` removes it, which bounds what any design with one sync could gain. Each cell has two runs on a quiet machine.
+
+| | 12 at 3,000/s | Without the second sync | 6 at 20,000/s | Without it |
+|---|---|---|---|---|
+| All threads, µs per operation | 755; 741 | 762; 743 | 210; 189 | 190; 188 |
+| Commit thread | 281; 275 | 264; 261 | 34; 31 | 29; 29 |
+| Its context switches per operation | 5.3; 5.1 | 3.4; 3.4 | 0.33 | 0.22 |
+| Peer threads | 155; 147 | 163; 160 | 21; 18 | 19; 18 |
+| Write p50, ms | 3.7; 3.7 | 3.3; 3.2 | 14.4; 13.6 | 12.9; 12.8 |
+
+It is about 6% of the commit thread, and within the noise of the total. One sync also cannot keep S7: a record in the same sync as the frames cannot tell their corruption from a torn write. So it stays.
+
+Profiles of the other candidates are flat. A third to two fifths of the commit thread's samples are in waking other threads and notifying the virtual disk. At 20,000 a second, inserts into the row memtable have 4 to 5% and the index's 2%.
+Checksums have under 1% of the peer threads, and the conflict worker takes 1.2 µs per operation. No step was worth more than about 2 µs, and none was built.
+
+What stands in the way is the number of wake-ups, each of which costs tens of µs on these virtual machines. Only longer intervals remove many, and they cost write latency. [One loop for requests, peers and applying](cpu-accounting.md#thread-designs) saved 18 µs in a model, and was not tried in the product.

@@ -39,3 +39,11 @@ Disk space is still allotted when the group forms, because `statvfs` can block a
 ## Result
 
 A batch of 1,000 updates of a memory that two other clients keep patching now commits (`tools/regressions/test_batch_contention.py`). In the simulator, eight concurrent updates of one memory need seven repeated plans.
+
+Both designs ran at the same time on an overloaded machine, with two replicas each and clients that patch one memory. No request failed. The cells list the writes a second of two rounds.
+
+| Clients | Planning on the commit thread | Latches |
+|---|---|---|
+| 2 on one replica | 167; 160 | 155; 154 |
+| 32 on one replica | 265; 170 | 238; 180 |
+| 32 on both replicas | 558; 434 | 464; 436 |
