@@ -61,8 +61,9 @@ The CPU would allow ten times the speed, but the limit is what leaves the disk t
 | Disk | 94 (74), 99 (57), 11.1 (5.6) | 128 (120), 123 (98), 61 (65) |
 | tmpfs | 59 (38), 5.2 (7.4), 7.8 (5.5) | 70 (51), 14.0 (13.1), 15.0 (13.0) |
 
-So searches took 0.7 to 2.0 times as long as the control's, and writes 0.9 to 1.4 times. That meets the factor of two without a margin, and is not yet shown on a quiet machine or with a log larger than the page cache.
+So searches took 0.7 to 2.0 times as long as the control's, and writes 0.9 to 1.4 times. These six runs meet the factor of two without a margin, and it is not yet shown on a quiet machine or with a log larger than the page cache.
 An earlier run on the disk, with 300,000 memories, had 111 ms against 32, although its searches were already 1.5 times slower before the split. Four more earlier runs gave 0.6 to 1.8 times, or are unusable, because the machine overloaded both clusters until requests failed.
+Three later runs on tmpfs, at load averages of 186 to 264, gave 1.1 and 4.5 times, and in the last one only the splitting cluster refused requests as `overloaded`. So on a machine without spare CPU the factor does not hold, and the cause was not traced.
 If it proves too much, the next step is to pace within a segment: each one is now copied at full speed, with the pause after it, as in a normal pass.
 
 ## The stall at the detach

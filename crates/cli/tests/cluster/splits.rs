@@ -467,3 +467,36 @@ fn a_corrupt_entry_of_the_other_child_neither_blocks_the_cleanup_nor_counts_as_l
     assert_eq!([&status["counters"]["damage_found_count"], &status["lost_entry_count"]], [1, 0]);
     assert_eq!((&audit["ok"], &audit["row_count"]), (&json!(true), &json!(8)), "{audit}");
 }
+
+#[test]
+fn a_list_of_conflicts_starts_again_in_both_children() {
+    let cluster = configure_cluster(2, 2).with_dimension(8).with_proxies().start().unwrap();
+    cluster.partition_network(&["r1"]);
+    for (name, assistant) in [("r1-1", "ada"), ("r1-1", "zoe"), ("r2-1", "ada"), ("r2-1", "zoe")] {
+        let request = cluster[name].build_request("PUT", &build_path(assistant, "memories/m"));
+        request.with_body(json!({"text": name})).send().expect_ok();
+    }
+    cluster.heal_network();
+    cluster.wait_until_converged();
+    let fetch_page = |name: &str, cursor: &Value| {
+        let query = format!("limit=1&cursor={}", cursor.as_str().unwrap_or_default());
+        cluster[name].send_empty(&format!("GET /v1/conflicts?{query}")).expect_ok()
+    };
+    let parent_cursor = fetch_page("r1-1", &Value::Null)["next_cursor"].take();
+    assert!(parent_cursor.is_string());
+    let body = json!({"id": "s", "boundary": "m", "allow_single_member_regions": true});
+    wait_until("the split is accepted", || {
+        cluster["r1-1"].send_json("POST /v1/shards/s/split", &body).status == 200
+    });
+    wait_until_split(&Vec::from_iter(cluster.replicas()), "s");
+    for name in ["r1-1", "r2-2"] {
+        let (mut cursor, mut assistants) = (parent_cursor.clone(), Vec::new());
+        while !cursor.is_null() {
+            let mut page = fetch_page(name, &cursor);
+            let conflicts = page["conflicts"].as_array().unwrap().iter();
+            assistants.extend(conflicts.map(|conflict| conflict["assistant"].clone()));
+            cursor = page["next_cursor"].take();
+        }
+        assert_eq!(assistants, ["ada", "zoe"]);
+    }
+}
