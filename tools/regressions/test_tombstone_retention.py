@@ -82,6 +82,10 @@ async def test_a_disk_from_before_the_horizon_is_refused(tmp_path):
         old.start()
         await wait_until_obsolete(cluster, old)
         assert (await client.send_once(old, "GET", f"memories/{DELETED_ID}")).code == "catching_up"
+        result = await run_cli(
+            cluster, old, "backup", "create", str(tmp_path / "old.backup"), "--allow-stale"
+        )
+        assert result.returncode == 0, result.stderr
         await cluster.restart_without_data(second)
         assert await client.list_ids(second) == []
         await cluster.restart_without_data(old)
