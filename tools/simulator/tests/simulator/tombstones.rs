@@ -137,6 +137,7 @@ fn an_obsolete_disk_is_refused_and_reports_the_entries_that_only_it_holds() {
         matches!(readiness, Readiness::Obsolete { unreplicated_entry_count: 1.. }),
         "{readiness:?}"
     );
+    assert!(get_count("this old disk holds entries that the members lack") > 0);
     cluster.replace_disk(2);
     cluster.check_recovery();
     assert_eq!(cluster.get_text(2, "drink"), Err(NotFound));
