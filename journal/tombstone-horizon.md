@@ -56,4 +56,18 @@ Checker E5 requires that no usable disk, archived ones included, stores a versio
 
 
 
+Of 5,500 new seeds (3,000 plain, 1,500 with member changes and 1,000 with splits), 22 failed, and none showed a revived memory. Most were errors of the checkers, which are fixed.
+In two seeds, current disks became obsolete through an old one, which is a [known issue](../docs/known-issues.md#lost-or-revived-data-after-several-faults).
+These failures, of that run and of a later unfinished one, have no confirmed cause:
+
+| Message | Circumstances |
+|---|---|
+| R1: a compacted range reuses a sequence | A salvage after several corruptions, with lost entries |
+| M1: a drain is not acknowledged | A member that was added to a child shard never linked. |
+| E1: removed an entry, or compacted a member change | The only intact copy was on an obsolete disk, so probably the checker's accounting |
+| P1: a node stores the other child | A split and an old disk |
+| T3: a repeat got `idempotency_conflict` | Its memory had been deleted 3 s earlier. |
+
+Four planted bugs are caught. Two others were not caught in 300 seeds, so these rules rest on reasoning: the merge before the drop, and the lowering of the clean time.
+
 Once a member has been added, the simulator replaces only one log at a time, because several old disks that do not know that member are the remainder of the first limit.

@@ -111,6 +111,7 @@ fn a_deadlock_over_a_last_copy_ends_in_a_large_cluster() {
         assert_eq!(get_count("found damaged data"), expected_count);
     }
     cluster.check_recovery();
+    assert!(get_count("stopping: a damaged log entry needs recovery at the next start") > 0);
     assert!(get_count("closing the link of a stalled source") > 0);
     assert_eq!(cluster.get_text(1, "m15").unwrap(), "likes tea");
 }
