@@ -38,7 +38,7 @@ recallstore-bench run --threads 4 --rate 20000 --memories 100000 --seconds 6 --w
 | 7e5f39f2, 1,000 connections for each replica | 267; 282; 299 | 135; 145; 149 | 0.83 / 3.2 |
 | 0f8997e9, the same | 479†; 195; 203 | 162†; 107; 111 | 0.53 / 2.5 |
 
-† The host withheld CPUs for 263 s during this run, which therefore did not sustain every rate. The later commit also has other changes of the read and write paths, so only its own two rows isolate the protocol: **about 45 µs**.
+† The host withheld CPUs for 263 s during this run, which therefore did not sustain every rate. The later commit also has other changes of the read and write paths, so only its own two rows isolate the protocol: **about 45 µs**, and 27 with LTO.
 The generator parses every binary answer, but only one JSON answer in 50. [poll-pacing.md](poll-pacing.md) has the next step, and the figures with LTO.
 
 ### Forwarding

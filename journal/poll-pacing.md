@@ -29,3 +29,25 @@ What distinguishes them is that pacing lowers their rate. So a loop measures its
 | Default | 40,400; 36,000 | 21 / 72 / 360; 24 / 77 / 1,071 |
 
 A sequential client that is a small part of a loop's traffic is not detected, and waits up to 1 ms for each request. Each round of disk reads, and each hop of a forwarded request, can wait that long too.
+
+## Results
+
+These are three rounds of a0abe685 with LTO, by the same method. Every verified answer was right. The latencies are medians of the rounds.
+
+| Replicas, and operations a second | Pacing | Replicas, µs per operation | Generator | Search p50 / p99, ms |
+|---|---|---|---|---|
+| 6 at 20,000, framed | On | 171; 147; **152** | 86 | 1.05 / 3.1 |
+| | Off | 155; **161**; 173 | 96 | 0.43 / 1.8 |
+| The same with 1,000 connections for each replica | On | 161; **159**; 159 | 96 | 1.09 / 3.5 |
+| 6 at 20,000, HTTP/2 with JSON | On | 165; **172**; 174 | 104 | 1.31 / 3.5 |
+| | Off | 182; 192; **188** | 112 | 0.57 / 2.4 |
+| 6 at 60,000, framed | On | 149; **134**; 132 | 84 | 1.05 / 5.6 |
+| | Off | 144; 147; **146** | 91 | 0.56 / 2.7 |
+| 3 at 10,000, framed | On | 128; 138; **133** | 80 | 1.01 / 3.0 |
+
+**Pacing saves 9 to 16 µs, or 5 to 9%, and costs 0.6 ms at the median and 1 to 3 ms at the p99.** It won seven of the nine pairs, and lost both framed pairs of the first round, for an unknown reason.
+That is half of the prototype's gain. LTO and the intervals without pacing may explain the rest; neither was measured by itself.
+It is on by default, because the search p99 may be 50 ms. It was not measured with TLS or with reads from a disk.
+
+**The targets of 140 and 125 µs are missed by 12 and 8.** The protocol and the pacing together save 36 µs with LTO (188 to 152), where the aim was 60.
+Before the pacing, the replica's own work was 48% of the request threads, and system calls were 13 to 15%. The rest has [no part above 10%](framed-protocol.md#the-request-layer-each-change-by-itself).

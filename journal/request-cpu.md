@@ -72,7 +72,7 @@ The last row is one pair of runs; the recording of a second failed. Measure HTTP
 
 ## What a redesign could save
 
-These are estimates from the table, and none was built.
+These are estimates from the table. [framed-protocol.md](framed-protocol.md) has what ranks 1, 2, 4 and 5 gained.
 
 | Rank | Design | Affects, µs | Could save, µs |
 |---|---|---:|---:|
