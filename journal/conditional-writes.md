@@ -24,7 +24,7 @@ It replaced the arbiter below. The tests are in `tools/regressions/test_conditio
 
 **Considered, not built.** A handover in which the next arbiter waits for all members' watermarks would wait for a whole backlog, and members notice a change at different times. Locks that the other members remember would also exclude a write whose replica crashed before its second copy, but would block that memory until the replica returns.
 
-**Cost.** A write sends one request to each member instead of one to the arbiter, and always takes the round trip to the farthest region. A member that falls silent delays every such write for 2 s, instead of failing those of its own assistants. CPU and latency were not measured.
+**Cost.** A write sends one request to each member instead of one to the arbiter, and always takes the round trip to the farthest region. A member that falls silent delays every such write for 2 s, instead of failing those of its own assistants. So does one whose link [has just closed](bugs/etag-after-connection-reset.md). [A later test](horizon-and-lock-test.md#if-match) measured CPU and latency.
 
 **What remains.** Replicas that cannot reach each other can both accept an ETag. So can a write that was committed without a second copy when its replica crashed: it had an unknown outcome, and returns with that replica.
 

@@ -95,6 +95,20 @@ async def test_each_etag_has_one_winner_while_a_split_reconnects_the_members(tmp
         await wait_for_progress()
 
 
+async def test_each_etag_has_one_winner_after_a_connection_reset(tmp_path):
+    async with run_two_regions(tmp_path, region_delay_s=0.03) as cluster:
+        counters, (first, second) = await create_counters(cluster), cluster.replicas[::2]
+        cut_off_regions(cluster, "r1")
+        await cluster.wait_until_unreachable(first, second)
+        races = [
+            asyncio.gather(*(send_update(client, each, etag) for each in (first, second)))
+            for client, etag in counters
+        ]
+        cluster.network.heal_links()
+        for responses in await asyncio.gather(*races):
+            assert [each.code for each in responses].count("ok") <= 1
+
+
 async def test_etag_that_was_used_in_a_partition_fails_before_the_backlog_arrives(tmp_path):
     async with run_two_regions(tmp_path) as cluster:
         counters, (first, second) = await create_counters(cluster), cluster.replicas[::2]

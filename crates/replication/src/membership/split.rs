@@ -187,26 +187,28 @@ impl Replicator {
             .collect()
     }
 
-    /// Returns a member of the served shard whose link a detach has closed, and which should link
+    /// Returns a member of the served shard whose link has just closed, and which may link
     /// again in a moment. A request that needs the answers of all reachable members waits for it.
     pub fn find_reconnecting_peer(&self) -> Option<ReplicaName> {
         self.iter_reconnecting_peers().next().map(|peer| peer.member.name)
     }
 
-    /// Whether a reconnecting peer can confirm a write, which then waits instead of being refused.
+    /// Whether a peer that reconnects after a detach can confirm a write, which then waits instead
+    /// of being refused.
     pub(crate) fn has_reconnecting_second_copy(&self, durability: Durability) -> bool {
         (self.iter_reconnecting_peers())
+            .filter(|peer| peer.is_detach_expected)
             .any(|peer| durability == Durability::Replica || !peer.is_same_region)
     }
 
-    /// Call before `link` is removed. After an activation, either side may have closed it to detach.
+    /// Call before `link` is removed. A reset can close it, and after an activation so can a detach.
     /// So a ready peer counts as reachable for as long as it would if the link were only silent.
     pub(crate) fn expect_reconnection(&mut self, link: Link) {
         let split = &self.membership.split;
-        if split.served_id != split.stored_shard.id
-            && let Some(peer) = find_peer(&mut self.peers, link)
+        if let Some(peer) = find_peer(&mut self.peers, link)
             && let Some(connection) = peer.connection.as_ref().filter(|_| peer.is_ready_in_shard())
         {
+            peer.is_detach_expected = split.served_id != split.stored_shard.id;
             peer.reconnection_deadline = connection.last_received_at + self.settings.peer_timeout;
         }
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use recallstore_model::{ErrorCode, Incarnation, ReplicaName, Sequence, StoreError};
+use recallstore_model::{Dependencies, ErrorCode, Incarnation, ReplicaName, Sequence, StoreError};
 use recallstore_replica::{ExecutionMode, Link, PreparedWrite, RequestResult, VersionBound};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -43,8 +43,8 @@ pub(super) struct LockAnswer {
 
 enum Round {
     Granted,
-    /// A member holds this version of one of the memories, and this replica does not.
-    MissingVersion((Incarnation, Sequence)),
+    /// A member holds these versions of the memories, and the plan may not reflect all of them.
+    LaterVersions(Vec<(Incarnation, Sequence)>),
     /// This member has not granted the lock yet.
     Pending(ReplicaName),
 }
@@ -63,37 +63,43 @@ impl Api {
         F: Fn(ExecutionMode) -> RequestResult<PreparedWrite> + Clone + Send + 'static,
     {
         let deadline = Instant::now() + LOCK_TIMEOUT;
+        let mut planned_versions = Dependencies::default();
         while !write.get_version_bounds().is_empty() {
             let bounds = write.get_version_bounds().to_vec();
             let lock = self.memory_locks.request_lock(bounds.iter().map(|bound| bound.key));
             let query = LockQuery { ticket_number: lock.ticket_number(), bounds };
             executor.profile.enter_phase(Phase::LockWait);
-            let Some(version) = self.wait_for_lock(&lock, query, deadline).await? else {
+            let waiting = self.wait_for_lock(&lock, query, &planned_versions, deadline);
+            let Some(versions) = waiting.await? else {
                 return Ok((write, Some(lock.into())));
             };
             // The new plan nearly always fails, or finds that the version is its own attempt.
             drop((lock, write));
-            executor.call_replica(Workload::Write, move |_| self.check_held(version)).await?;
+            planned_versions.extend(versions.iter().copied());
+            executor.call_replica(Workload::Write, move |_| self.check_held(&versions)).await?;
             executor.reduce_memory(request_bytes);
             write = executor.call_replica(workload, prepare.clone()).await?;
         }
         Ok((write, None))
     }
 
-    /// Returns `None` once all linked members have granted `lock`, or else a missing version.
+    /// Returns `None` once all linked members have granted `lock`, or else the later versions of a
+    /// member that holds one beyond `planned_versions`.
     async fn wait_for_lock(
         &self,
         lock: &LockRequest<'_>,
         query: LockQuery,
+        planned_versions: &Dependencies,
         deadline: Instant,
-    ) -> ApiResult<Option<(Incarnation, Sequence)>> {
+    ) -> ApiResult<Option<Vec<(Incarnation, Sequence)>>> {
         let (request, mut subject) = (PeerRequest::LockMemories(query), "a member".to_owned());
         while Instant::now() < deadline
-            && let Ok(round) = timeout_at(deadline, self.run_lock_round(lock, &request)).await
+            && let Ok(round) =
+                timeout_at(deadline, self.run_lock_round(lock, &request, planned_versions)).await
         {
             match round {
                 Round::Granted => return Ok(None),
-                Round::MissingVersion(version) => return Ok(Some(version)),
+                Round::LaterVersions(versions) => return Ok(Some(versions)),
                 Round::Pending(name) => subject = format!("replica {name}"),
             }
         }
@@ -106,7 +112,12 @@ impl Api {
 
     /// Asks all linked members. If one fails, the others' answers do not count either, because its
     /// last acknowledged write can have reached its second copy after that copy answered.
-    async fn run_lock_round(&self, lock: &LockRequest<'_>, request: &PeerRequest) -> Round {
+    async fn run_lock_round(
+        &self,
+        lock: &LockRequest<'_>,
+        request: &PeerRequest,
+        planned_versions: &Dependencies,
+    ) -> Round {
         let links = self.replica.list_links();
         let ask_member = async |link: &Link| {
             (*link, self.host.call_link::<LockAnswer>(&self.replica, *link, request).await)
@@ -119,8 +130,11 @@ impl Api {
                 }
                 return Round::Pending(link.peer);
             };
-            if let Some(version) = self.replica.find_missing_entry(&later_versions) {
-                return Round::MissingVersion(version);
+            // This includes a version that has arrived since the plan. Otherwise each write that has
+            // already lost would take its turn at the lock, and delay the next winner.
+            let is_planned = |&(origin, sequence): &_| planned_versions.contains(origin, sequence);
+            if !later_versions.iter().all(is_planned) {
+                return Round::LaterVersions(later_versions);
             }
             if !is_granted {
                 return Round::Pending(link.peer);
@@ -140,9 +154,9 @@ impl Api {
         Round::Pending(link.peer)
     }
 
-    /// Fails with an error after which `call_replica` waits for `version`.
-    fn check_held(&self, version: (Incarnation, Sequence)) -> RequestResult<()> {
-        let Some(entry) = self.replica.find_missing_entry(&[version]) else { return Ok(()) };
+    /// Fails with an error after which `call_replica` waits for a missing one of `versions`.
+    fn check_held(&self, versions: &[(Incarnation, Sequence)]) -> RequestResult<()> {
+        let Some(entry) = self.replica.find_missing_entry(versions) else { return Ok(()) };
         let name = self.replica.config().origin.replica;
         let message = format!(
             "another member holds a later write of the memory, which replica {name} has not \
