@@ -92,6 +92,23 @@ async def test_a_disk_from_before_the_horizon_is_refused(tmp_path):
         assert await client.list_ids(old) == []
 
 
+async def test_a_longer_history_retention_admits_no_attempt_below_a_dropped_delete(tmp_path):
+    async with run_cluster(tmp_path, tuning=TUNING) as cluster:
+        client, first = ApiClient(cluster), cluster.replicas[0]
+        request = first, "PUT", f"memories/{DELETED_ID}", {"text": "tea"}
+        key = await client.create_timestamped_key(first)
+        await client.send_until_final(*request, idempotency_key=key)
+        await delete_until_dropped(cluster)
+
+        for replica in cluster.replicas:
+            replica.set_tuning(TUNING | {"history_retention_seconds": 3600})
+        await cluster.restart_in_turn()
+        await cluster.restart_without_data(first)
+        repeat = await client.send_until_final(*request, idempotency_key=key)
+        assert repeat.code == "invalid_timestamp"
+        assert await client.list_ids(first) == []
+
+
 async def test_a_recent_backup_restores_and_an_old_one_needs_a_new_cluster(tmp_path):
     old_backup, new_backup = tmp_path / "old.backup", tmp_path / "new.backup"
     async with run_cluster(tmp_path, tuning=TUNING) as cluster:

@@ -23,6 +23,7 @@ impl WritePath<'_> {
     ) -> (Option<DerivedSpan>, Vec<PendingWrite>) {
         let (cluster_id, key_lifetime) =
             (self.config.cluster_id, self.config.settings.compute_key_lifetime());
+        let checkpoint_time = snapshot.control.checkpoints.get_latest_time();
         let (mut clock_time, date_offset) =
             (self.environment.read_version_clock(), self.environment.measure_date_offset());
         let mut first_sequence = snapshot.watermark.get(self.config.origin.incarnation).next();
@@ -48,7 +49,7 @@ impl WritePath<'_> {
                 let timestamp = unflushed.max(group_timestamps.get(key).copied());
                 draft.timing.record_held_version(timestamp.unwrap_or_default());
             }
-            if let Err(error) = draft.timing.check_key(key_lifetime, clock_time) {
+            if let Err(error) = draft.timing.check_key(key_lifetime, checkpoint_time, clock_time) {
                 callback(Err(error));
                 continue;
             }

@@ -95,9 +95,11 @@ impl WriteTiming {
     }
 
     /// Refuses an unacceptable key, and suggests a time that is at least `clock_time`.
+    /// `checkpoint_time` is the time of the latest checkpoint.
     pub fn check_key(
         &self,
         key_lifetime: Duration,
+        checkpoint_time: Timestamp,
         clock_time: Timestamp,
     ) -> Result<(), StoreError> {
         let Some(timestamp) = self.key_timestamp else { return Ok(()) };
@@ -114,6 +116,10 @@ impl WriteTiming {
         } else if timestamp < clock_time - 2 * key_lifetime {
             // A checkpoint relies on this bound, however long the request has waited.
             format!("is more than {:?} old", 2 * key_lifetime)
+        } else if timestamp < checkpoint_time {
+            // That checkpoint used a shorter `key_lifetime`. The deletes that followed an earlier
+            // attempt may have been dropped.
+            "had expired before the lifetime of keys was raised".to_owned()
         } else if timestamp <= preceding {
             format!("is not later than {preceding}, the time of Recall-Token or of If-Match")
         } else if timestamp <= held && self.is_first_attempt {
@@ -154,7 +160,7 @@ mod tests {
             let (key, now) = (TimestampedKey::format(timestamp, "n"), to_timestamp(NOW));
             let mut timing = WriteTiming::new(Some(key.as_bytes()), &options, now).unwrap();
             timing.record_held_version(to_timestamp(held));
-            timing.check_key(Duration::from_hours(1), now)
+            timing.check_key(Duration::from_hours(1), Timestamp(0), now)
         };
         (check_key(to_timestamp(key)))
             .inspect_err(|error| assert_eq!(check_key(error.timestamp.unwrap()), Ok(())))
