@@ -67,6 +67,7 @@ def add_run_parser(
     add("--tail-kib", type=int, default=512, help="tail size; also scales segments and the scrub")
     add("--timeout", type=float, default=120, help="seconds allowed for recovery from a fault")
     add("--retention", type=int, default=20, help="the replicas' history_retention_seconds")
+    add("--tombstone-retention", type=int, help="in seconds; keys then expire after --retention")
     return parser
 
 
@@ -103,6 +104,16 @@ def build_run_options(arguments: argparse.Namespace) -> RunOptions:
     if disk_bytes and (reason := probe_loop_mounts()):
         print(f"WARNING: power loss is not tested, because {reason}")
         disk_bytes = 0
+    tuning = {
+        "tail_bytes": arguments.tail_kib << 10,
+        "segment_bytes": arguments.tail_kib << 12,
+        "scrub_bytes_per_second": arguments.tail_kib << 14,
+        "reserved_disk_bytes": 16 << 20,
+        "history_retention_seconds": arguments.retention,
+    }
+    if arguments.tombstone_retention:
+        tuning["tombstone_retention_seconds"] = arguments.tombstone_retention
+        tuning["min_key_lifetime_seconds"] = arguments.retention
     return RunOptions(
         ClusterOptions(
             binary=arguments.binary,
@@ -113,13 +124,7 @@ def build_run_options(arguments: argparse.Namespace) -> RunOptions:
             loop_disk_bytes=disk_bytes,
             timeout_s=arguments.timeout,
             has_spare_endpoints=arguments.operations,
-            tuning={
-                "tail_bytes": arguments.tail_kib << 10,
-                "segment_bytes": arguments.tail_kib << 12,
-                "scrub_bytes_per_second": arguments.tail_kib << 14,
-                "reserved_disk_bytes": 16 << 20,
-                "history_retention_seconds": arguments.retention,
-            },
+            tuning=tuning,
         ),
         WorkloadOptions(
             seed=arguments.seed,

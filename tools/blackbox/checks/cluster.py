@@ -1,5 +1,6 @@
 """Checks the replicas' logs, their final state, and that the planned faults happened."""
 
+import math
 import signal
 from array import array
 from collections import Counter, defaultdict
@@ -45,7 +46,7 @@ def verify_gaps(history: ClusterHistory, gap_counts: Counter[str]) -> Iterator[s
     Each change of the drill, and each accepted loss, accounts for exactly one gap of its origin.
     Each attempt of the key workload that was not refused accounts for at most one gap of its
     replica, and so does such a change of members. A drain also accounts for one gap of the drained
-    replica. Each replica can record the loss of a destroyed entry.
+    replica. Each replica can record the loss of a destroyed entry. Checkpoints leave gaps too.
     """
     unlisted_counts = Counter(event["origin"] for event in history.events["unlisted_entry"])
     attempt_counts = Counter(each["replica"] for each in history.list_unrefused_key_changes())
@@ -54,6 +55,7 @@ def verify_gaps(history: ClusterHistory, gap_counts: Counter[str]) -> Iterator[s
     attempt_counts.update(each["name"] for each in member_changes if each["kind"] == "drain")
     for _ in history.destroyed_entry_ids:
         attempt_counts.update({event["replica"] for event in history.events["start"]})
+    attempt_counts.update(count_possible_checkpoints(history))
     for origin in sorted(gap_counts | unlisted_counts):
         replica, minimum = get_replica_name(origin), unlisted_counts[origin]
         maximum = minimum + attempt_counts[replica]
@@ -64,6 +66,15 @@ def verify_gaps(history: ClusterHistory, gap_counts: Counter[str]) -> Iterator[s
                 f"{gap_counts[origin]} sequences of {origin} are in no log, "
                 f"expected {minimum} to {maximum}"
             )
+
+
+def count_possible_checkpoints(history: ClusterHistory) -> dict[str, int]:
+    """The member with the lowest name logs them, and their times are distinct whole seconds."""
+    start, end = (history.events[name][0]["time"] for name in ("cluster", "recorded"))
+    if not history.is_past_tombstone_retention(start, end):
+        return {}
+    names = {min(history.regions), *(event["replica"] for event in history.events["member_added"])}
+    return dict.fromkeys(names, math.ceil(end - start))
 
 
 def check_convergence(history: ClusterHistory) -> Iterator[str]:

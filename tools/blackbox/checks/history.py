@@ -92,6 +92,9 @@ class ClusterHistory:
         """Whether a replica may have dropped the key of `entry`, or all of it if it is dead."""
         return bool(time - entry.earliest_time >= self.events["cluster"][0]["retention_s"])
 
+    def is_past_tombstone_retention(self, start: float, end: float) -> bool:
+        return bool(end - start >= self.events["cluster"][0]["tombstone_retention_s"])
+
 
 class TenantHistory:
     def __init__(self, cluster: ClusterHistory, events: Iterable[Json]) -> None:

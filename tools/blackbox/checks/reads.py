@@ -226,6 +226,11 @@ def verify_trace(
     ]
     listed = set(actual)
     latest_delete = next((entry for entry in versions if entry.op == "delete"), None)
+    if latest_delete and history.cluster.is_past_tombstone_retention(
+        latest_delete.earliest_time, read.end
+    ):
+        history.counts["total", "traces_after_a_drop"] += latest_delete.entry_id not in listed
+        latest_delete = None
     expected = [
         entry.entry_id
         for entry in versions

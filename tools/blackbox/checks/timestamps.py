@@ -11,7 +11,6 @@ from tools.blackbox.checks.events import Attempt, Entry
 from tools.blackbox.checks.history import ClusterHistory, TenantHistory
 from tools.blackbox.recording import CLOCK_BOUND_NS, Outcome, parse_token_timestamp
 
-MIN_KEY_LIFETIME_S = 3600
 AGREEMENT_TOLERANCE_NS = 250_000_000
 
 
@@ -78,8 +77,9 @@ def check_token_order(history: TenantHistory) -> Iterator[str]:
 
 
 def get_maximum_age(history: TenantHistory, attempt: Attempt) -> int:
-    retention_s: int = history.cluster.events["cluster"][0]["retention_s"]
-    return max(retention_s, MIN_KEY_LIFETIME_S) * 10**9 if attempt.is_retry else CLOCK_BOUND_NS
+    settings = history.cluster.events["cluster"][0]
+    lifetime_s: int = max(settings["retention_s"], settings["min_key_lifetime_s"])
+    return lifetime_s * 10**9 if attempt.is_retry else CLOCK_BOUND_NS
 
 
 def check_timestamp_refusals(history: TenantHistory) -> Iterator[str]:

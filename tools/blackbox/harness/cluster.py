@@ -21,7 +21,11 @@ from tools.blackbox.harness.transport import Endpoints, Transport
 from tools.blackbox.recording import Json, Recorder, Watermark, is_covered
 
 DEFAULT_BINARY = Path(__file__).parents[3] / "target/debug/recallstore"
-DEFAULT_RETENTION_S = 3600
+DEFAULT_TUNING = {
+    "history_retention_seconds": 3600,
+    "min_key_lifetime_seconds": 3600,
+    "tombstone_retention_seconds": 7 * 86_400,
+}
 SPARE_ENDPOINTS = ("spare-1", "spare-2")
 
 
@@ -41,6 +45,10 @@ class ClusterOptions:
     has_spare_endpoints: bool = False
     """Whether the network has proxies for members that are added later."""
 
+    @property
+    def drops_tombstones(self) -> bool:
+        return "tombstone_retention_seconds" in self.tuning
+
 
 @dataclass
 class Cluster:
@@ -53,7 +61,7 @@ class Cluster:
     recorded_watermark: Watermark = field(default_factory=dict)
     """The log entries that the history has."""
     has_unlisted_entries: bool = False
-    """Whether an origin can end with changes of keys or members, which no log page lists."""
+    """Whether an origin can end with entries that no log page lists, as of keys or members."""
     url_listeners: list[Callable[[dict[str, str]], None]] = field(default_factory=list)
     """Each receives the members' URLs when they change."""
 
@@ -356,12 +364,15 @@ async def start_cluster(directory: Path, options: ClusterOptions) -> AsyncIterat
         members = tomllib.loads((root / "r1-1/replica.toml").read_text())["members"]
         regions = {member["name"]: member["region"] for member in members}
         recorder = stack.enter_context(contextlib.closing(Recorder(directory / "history", "main")))
+        tuning = DEFAULT_TUNING | options.tuning
         recorder.record_control(
             "cluster",
             regions=regions,
             dimension=options.dimension,
             wall_clock_offset=time.time() - time.monotonic(),
-            retention_s=options.tuning.get("history_retention_seconds", DEFAULT_RETENTION_S),
+            retention_s=tuning["history_retention_seconds"],
+            min_key_lifetime_s=tuning["min_key_lifetime_seconds"],
+            tombstone_retention_s=tuning["tombstone_retention_seconds"],
         )
 
         ports = {each["name"]: int(each["peer_address"].rpartition(":")[2]) for each in members}
@@ -375,6 +386,7 @@ async def start_cluster(directory: Path, options: ClusterOptions) -> AsyncIterat
 
         replicas = [Replica(binary, root / name, regions[name], recorder) for name in regions]
         cluster = Cluster(options, replicas, network, transport, recorder, stack)
+        cluster.has_unlisted_entries = options.drops_tombstones
         cluster.set_link_delays()
         for replica in replicas:
             configure_replica(replica, network, options.tuning)

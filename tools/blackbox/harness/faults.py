@@ -16,6 +16,7 @@ from typing import TypeVar
 
 from tools.blackbox.harness.cluster import Cluster
 from tools.blackbox.harness.disk import BLOCK_BYTES
+from tools.blackbox.harness.horizon import wait_for_drop
 from tools.blackbox.harness.network import Link
 from tools.blackbox.harness.probes import measure_date_offset, wait_for_write, write_large_batch
 from tools.blackbox.harness.read_errors import inject_read_error
@@ -101,6 +102,8 @@ class FaultInjector:
             "power_loss_all": functools.partial(self._cycle_power, True, False),
             "power_loss_all_and_wipe": functools.partial(self._cycle_power, True, True),
         }
+        if cluster.options.drops_tombstones:
+            self.add_operations({"drop_tombstones": functools.partial(wait_for_drop, cluster)})
         for name in self.faults:
             if (
                 name.startswith(("power_loss", "read_error"))

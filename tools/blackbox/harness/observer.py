@@ -14,6 +14,7 @@ import orjson
 from tools.blackbox.embeddings import BUILTIN_TEXTS
 from tools.blackbox.harness.cluster import Cluster, ClusterOptions, start_cluster
 from tools.blackbox.harness.file_scan import find_leaks
+from tools.blackbox.harness.horizon import stop_checkpoints
 from tools.blackbox.harness.replica import Replica
 from tools.blackbox.harness.session import Session, Write
 from tools.blackbox.recording import LOG_STREAM, Json, get_tenant, is_covered
@@ -171,6 +172,8 @@ async def observe_cluster(directory: Path, options: ClusterOptions) -> AsyncIter
         follower_task = tasks.create_task(follower.follow_members())
         await record_builtin_embeddings(cluster)
         yield cluster
+        if options.drops_tombstones:
+            await stop_checkpoints(cluster)
 
         async def is_converged() -> bool:
             statuses = await cluster.fetch_statuses()

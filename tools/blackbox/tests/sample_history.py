@@ -66,6 +66,8 @@ class SampleHistory:
             dimension=DIMENSION,
             wall_clock_offset=0,
             retention_s=3600,
+            min_key_lifetime_s=3600,
+            tombstone_retention_s=7 * 86_400,
         )
         self.add_control("start", replica="r1-1")
         self.add_control("start", replica="r2-1")

@@ -11,6 +11,7 @@ from tools.blackbox.tests.planted_faults.key_faults import send_limited_requests
 from tools.blackbox.tests.planted_faults.memory_faults import (
     add_delete_without_a_match,
     destroy_last_write,
+    drop_trace_of_deleted_memory,
     omit_sequences,
     read_without_last_write,
     report_lost_write,
@@ -30,6 +31,13 @@ def test_rate_limit_admits_its_burst(tmp_path):
 def test_each_key_change_may_leave_a_gap(tmp_path):
     history = SampleHistory()
     omit_sequences(history, FIRST, 3)
+    assert history.find_violations(tmp_path) == {}
+
+
+def test_expired_tombstone_may_leave_its_trace(tmp_path):
+    history = SampleHistory()
+    drop_trace_of_deleted_memory(history)
+    history.get_last_control("cluster")["tombstone_retention_s"] = 0
     assert history.find_violations(tmp_path) == {}
 
 

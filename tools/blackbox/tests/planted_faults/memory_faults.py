@@ -371,6 +371,12 @@ def drop_latest_delete_after_retention(history):
     history.add_read("trace", "trace", {"id": "d"}, trace)
 
 
+@detected_by(reads.check_exact_reads)
+def drop_trace_of_deleted_memory(history):
+    history.get_last_control("cluster")["retention_s"] = 0
+    history.get_response("trace").update(current=None, history=[])
+
+
 @detected_by(writes.check_filter_limit)
 def accept_filter_above_the_limit(history):
     history.requests["search"]["query"]["filter"] = {"$and": [{"n": {"$ne": []}}] * 33}
