@@ -1,5 +1,7 @@
 //! Reads the session token of a request, and writes that of its response.
 
+use std::sync::OnceLock;
+
 use recallstore_api::ReadFields;
 use recallstore_api::headers::{Header, Headers};
 use recallstore_model::limits::{MAX_TOKEN_BYTES, check_range};
@@ -14,13 +16,21 @@ pub(super) struct RequestToken {
     sent: SentToken,
     /// The served shard when the request arrived.
     shard_id: ShardId,
+    answering_shard_id: OnceLock<ShardId>,
 }
 
 impl RequestToken {
     pub fn new(api: &'static Api, headers: &Headers) -> Self {
         let mut sent = SentToken::new(api.replica.config().restored_at);
         headers.get_text(Header::Token).inspect(|parts| sent.add_parts(parts));
-        Self { api, sent, shard_id: api.replica.get_served_shard_id() }
+        let shard_id = api.replica.get_served_shard_id();
+        Self { api, sent, shard_id, answering_shard_id: OnceLock::new() }
+    }
+
+    /// Returns the served shard of the snapshot that answered, if the response has a token. A split
+    /// may have been activated since.
+    pub fn get_answering_shard_id(&self) -> Option<ShardId> {
+        self.answering_shard_id.get().copied()
     }
 
     pub fn sent(&self) -> &SentToken {
@@ -60,6 +70,7 @@ impl RequestToken {
 
     /// Returns the token of the response, given the session's new state in this shard.
     pub fn encode_response(&self, token: &Token) -> String {
+        self.answering_shard_id.get_or_init(|| token.shard_id);
         self.sent.encode_response(token, self.shard_id, &self.api.token_key)
     }
 
