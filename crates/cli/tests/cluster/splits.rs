@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use recallstore_client::api::MemoryBody;
 use recallstore_client::{Client, ClientOptions, WriteOptions};
@@ -215,6 +215,48 @@ fn reads_of_several_assistants_stay_exact_during_nested_splits() {
     let upper_files =
         String::from_utf8_lossy(&read_files(&cluster["r1-4"].directory.join("data"))).into_owned();
     assert!(upper_files.contains("tea of 😀") && !upper_files.contains("tea of zoe"));
+}
+
+/// The filter reads every memory, so nearly always a read is running at the activation.
+#[test]
+fn a_read_that_an_activation_overtakes_names_the_parent() {
+    let cluster = start_parent();
+    let put = |index: usize| json!({"op": "put", "id": index.to_string(), "text": "é".repeat(500)});
+    let batch = json!({"operations": Value::from_iter((0..1000).map(put))});
+    cluster["r1-1"].send_json("POST /v1/assistants/ada/batch", batch).expect_ok();
+    let body = json!({"assistants": "all", "filter": {"$text": {"$icontains": "absent"}}});
+    let deadline = Instant::now() + DEFAULT_TIMEOUT;
+    let read_until_split = |replica: &ReplicaProcess| loop {
+        let response = replica.send_json("POST /v1/count", &body);
+        let Some(shard_id) = response.get_header("recall-shard") else { break };
+        assert_eq!(shard_id, "s", "{}", response.text);
+        assert!(Instant::now() < deadline, "{} has not activated the split", replica.name);
+    };
+    std::thread::scope(|scope| {
+        for replica in cluster.replicas() {
+            scope.spawn(move || read_until_split(replica));
+        }
+        start_split(&cluster["r1-1"], "s", Some("m"));
+    });
+}
+
+#[test]
+fn the_data_of_the_other_child_is_refused_although_the_files_name_the_parent() {
+    let cluster = start_parent();
+    fill_assistants(&cluster["r1-1"]);
+    split_root(&cluster);
+    let [lower, upper] = ["r1-1", "r1-2"].map(|name| &cluster[name]);
+    lower.kill();
+    upper.kill();
+    upper.wipe_data();
+    std::fs::rename(lower.directory.join("data"), upper.directory.join("data")).unwrap();
+    upper.start();
+    assert!(!upper.wait_for_exit().success());
+    assert!(upper.read_output().contains("the log belongs to shard s0"));
+    std::fs::rename(upper.directory.join("data"), lower.directory.join("data")).unwrap();
+    lower.start();
+    lower.wait_until_ready();
+    assert_eq!(lower.send_empty("POST /v1/audit").expect_ok()["row_count"], 8);
 }
 
 #[test]

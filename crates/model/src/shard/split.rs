@@ -165,7 +165,7 @@ impl SplitPlan {
         u128::from_be_bytes(hash_parts(&[&text]))
     }
 
-    pub(super) fn find_listed_child_id(&self, name: ReplicaName) -> Option<ShardId> {
+    pub fn find_listed_child_id(&self, name: ReplicaName) -> Option<ShardId> {
         let lists = [&self.lower_members, &self.upper_members];
         Some(self.get_child_ids()[lists.iter().position(|names| names.contains(&name))?])
     }

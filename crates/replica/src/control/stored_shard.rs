@@ -4,7 +4,7 @@
 //! The record of `s` is the empty file of `LogMarker::Unsplit`, which cannot be corrupt. That of any
 //! other shard is a file with two copies.
 
-use recallstore_model::{Shard, ShardId, SplitPlans};
+use recallstore_model::{ReplicaName, Shard, ShardId, SplitPlans};
 use recallstore_storage::{Directory, LogMarker, StateFile, StorageError, StorageResult, Volume};
 
 const COPIES: [StateFile; 2] = [StateFile { name: "shard" }, StateFile { name: "shard-copy" }];
@@ -59,6 +59,20 @@ pub(crate) fn record_unsplit_log(volume: &Volume, plans: &SplitPlans) -> Storage
         Err(StorageError::DiskFull) => Ok(()),
         result => result,
     }
+}
+
+/// Fails if a split that led to `stored` has assigned the replica `name` to its other child.
+/// `open_stored_shard` accepts such a log while the configuration still names the parent.
+pub(crate) fn check_own_child(
+    name: ReplicaName,
+    stored: &Shard,
+    plans: &SplitPlans,
+) -> StorageResult<()> {
+    let activations = stored.id.ancestors().filter_map(|id| plans.find_activation(id));
+    let mut own_children =
+        activations.filter_map(|plan| plan.find_child(plan.find_listed_child_id(name)?));
+    let other_child = own_children.find(|child| !child.id.is_related_to(stored.id));
+    other_child.map_or(Ok(()), |expected| Err(build_wrong_shard_error(stored, &expected)))
 }
 
 /// Durably writes each part of the record that is missing, corrupt or of another shard.
