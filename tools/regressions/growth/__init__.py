@@ -1,0 +1,1 @@
+"""Records and checks the histories of clients while a cluster grows under faults."""
