@@ -91,3 +91,21 @@ Seeds from 16,000,000 on run 4 to 8 replicas with competing and nested splits. E
 The fault model needed two changes. A copy on the sibling no longer makes a fault on the last own copy legal. And a restored disk that lacks a plan is marked as a copy of the files, since the manual forbids a snapshot; scenarios cover the snapshots.
 
 The simulator has no gossip, forwarding or map, so keys and merged reads across a split are tested only on real processes.
+
+### Results
+
+Eight planted bugs cover the barrier, the activation, the cut, the detach and the second copy. Each is caught.
+
+About 16,600 new seeds with splits ran while the code changed, so they are not a result for one commit. They found three bugs in the product.
+
+| Bug | Fix |
+|---|---|
+| The cleanup reported `complete` before its directory was synchronized. | It synchronizes first. |
+| A split stalled when the only detached replica died or lost the activation. | The hello says whether the stored shard is confirmed. |
+| A restored index directory from before the cleanup kept the sibling's assistants. | The cleanup runs again. |
+
+Two other failures were errors of the simulator: an endless chain of faults at a restart, and a readiness checker that counted a discarded heartbeat.
+After the last fix, one of about 4,800 seeds failed. It counted damage after a torn write on a full disk, which is a [known issue](../docs/known-issues.md) without splits too.
+
+Seeds from 1,016,000,000 on also drop tombstones. 11 of the first 4,200 failed. In two, one old disk made every member of a shard obsolete; see [the horizon](tombstone-horizon.md).
+The other nine (R1, R3, C1, C5) ran before later corrections of the horizon and its checkers. Their causes were not all established.
