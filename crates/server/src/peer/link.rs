@@ -101,7 +101,7 @@ pub(super) async fn run_link(transport: &Transport, connections: [Connection; 2]
     let Transport { replica, host, .. } = transport;
     let link = Link { peer: connections[0].peer, id: NEXT_LINK_ID.fetch_add(1, Ordering::Relaxed) };
     let handshake_start = connections[0].handshake_start.min(connections[1].handshake_start);
-    let (handshake_id, stripes) = (connections[0].link_id, StripeReceiver::new());
+    let (handshake_id, stripes) = (connections[0].link_id, StripeReceiver::new(IDLE_TIMEOUT));
     let mut outboxes = Vec::new();
     let channels = connections.map(|Connection { purpose, stream, .. }| {
         let channel = if purpose == Purpose::Bulk { Channel::Bulk } else { Channel::Control };

@@ -15,7 +15,7 @@ use recallstore_replica::MAX_MESSAGE_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::sync::{Mutex, Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::framing::{MessageWriter, read_message};
 
@@ -28,7 +28,6 @@ const MEASUREMENT_DURATION: Duration = Duration::from_millis(250);
 const MIN_BYTES_PER_SECOND: f64 = 8e6;
 /// Stripes are closed after this long below `MIN_BYTES_PER_SECOND`.
 const IDLE_DURATION: Duration = Duration::from_secs(2);
-const STRIPE_READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 type MessageParts = (Vec<u8>, Bytes);
 /// The index of a stripe that has written its previous message, and the way to give it the next.
@@ -130,20 +129,32 @@ pub(super) struct StripeReceiver {
     /// A connection locks its sender, so its messages precede those of a later one with its index.
     senders: [Mutex<mpsc::Sender<Bytes>>; STRIPE_COUNT],
     receivers: [Mutex<mpsc::Receiver<Bytes>>; STRIPE_COUNT],
+    idle_timeout: Duration,
 }
 
 impl StripeReceiver {
-    pub fn new() -> Arc<Self> {
+    /// A stripe fails if it delivers no byte for `idle_timeout`.
+    pub fn new(idle_timeout: Duration) -> Arc<Self> {
         let mut channels = [(); STRIPE_COUNT].map(|()| mpsc::channel(1));
         let senders = channels.each_mut().map(|(sender, _)| Mutex::new(sender.clone()));
-        Arc::new(Self { senders, receivers: channels.map(|(_, receiver)| Mutex::new(receiver)) })
+        let receivers = channels.map(|(_, receiver)| Mutex::new(receiver));
+        Arc::new(Self { senders, receivers, idle_timeout })
     }
 
     /// Returns `bytes` from the bulk connection, or the message of the stripe that they refer to.
     pub async fn resolve_message(&self, bytes: Bytes) -> io::Result<Bytes> {
         let [REFERENCE_TAG, index] = bytes[..] else { return Ok(bytes) };
         let mut receiver = select_stripe(&self.receivers, index)?.lock().await;
-        Ok(receiver.recv().await.expect("self has a sender"))
+        loop {
+            if let Ok(message) = timeout(self.idle_timeout, receiver.recv()).await {
+                return Ok(message.expect("self has a sender"));
+            }
+            // `read_stripe` holds this lock and has its own timeout, but starts only at a first byte.
+            if select_stripe(&self.senders, index)?.try_lock().is_ok() {
+                let message = format!("stripe {index} has not started in {:?}", self.idle_timeout);
+                return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+            }
+        }
     }
 
     /// Reads the stripe with `index` from `stream` until its sender ends it.
@@ -156,7 +167,7 @@ impl StripeReceiver {
         let sender = select_stripe(&self.senders, index)?.lock().await;
         loop {
             let read =
-                read_message(&mut stream, MAX_MESSAGE_BYTES, STRIPE_READ_TIMEOUT, &report_progress);
+                read_message(&mut stream, MAX_MESSAGE_BYTES, self.idle_timeout, &report_progress);
             let bytes = read.await?;
             if bytes.is_empty() {
                 return Ok(());
@@ -207,7 +218,7 @@ mod tests {
 
     #[tokio::test]
     async fn messages_keep_their_order_while_unequal_stripes_open_and_close() {
-        let (sender, receiver) = (StripeSender::default(), StripeReceiver::new());
+        let (sender, receiver) = (StripeSender::default(), StripeReceiver::new(Duration::MAX));
         for _ in 0..2 {
             let (near, far): (Vec<_>, Vec<_>) = (0..STRIPE_COUNT).map(|n| duplex(8 << n)).unzip();
             let reads = (0..).zip(far).map(|(index, far)| receiver.read_stripe(index, far, || {}));
@@ -219,7 +230,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_broken_stripe_fails_both_ends() {
-        let (sender, receiver) = (StripeSender::default(), StripeReceiver::new());
+        let (sender, receiver) = (StripeSender::default(), StripeReceiver::new(Duration::MAX));
         let send_message = async {
             sender.route_message((vec![0], Bytes::new())).await;
             pending::<()>().await
@@ -228,6 +239,26 @@ mod tests {
         assert!(sender.run_stripes(vec![near], send_message).await.is_err());
         assert!(receiver.read_stripe(0, &[9, 0, 0, 0, 1][..], || {}).await.is_err());
         assert!(receiver.resolve_message(vec![REFERENCE_TAG, 8].into()).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_reference_to_a_stripe_that_never_starts_times_out() {
+        let receiver = StripeReceiver::new(Duration::from_millis(10));
+        let resolve = receiver.resolve_message(vec![REFERENCE_TAG, 3].into());
+        let result = timeout(Duration::from_secs(30), resolve).await.expect("it has no timeout");
+        assert_eq!(result.unwrap_err().kind(), io::ErrorKind::TimedOut);
+    }
+
+    #[tokio::test]
+    async fn a_reference_waits_while_its_stripe_is_being_read() {
+        let receiver = StripeReceiver::new(Duration::from_millis(1));
+        let send_slowly = async {
+            let sender = receiver.senders[3].lock().await;
+            sleep(Duration::from_millis(50)).await;
+            sender.send(build_payload(1)).await.unwrap();
+        };
+        let resolve = receiver.resolve_message(vec![REFERENCE_TAG, 3].into());
+        assert_eq!(tokio::join!(send_slowly, resolve).1.unwrap(), build_payload(1));
     }
 
     #[tokio::test]
