@@ -106,18 +106,20 @@ impl Headers {
     }
 
     /// Keeps the known headers of `map`. The lines of a list are joined, and of any other repeated
-    /// header the first one counts.
+    /// header the first one counts. Whitespace around a value is removed, which hyper does only for
+    /// HTTP/1.1.
     pub fn from_http(map: &HeaderMap) -> Self {
         let mut headers = Self::with_capacity(384);
         let mut current = None;
         // The values of one name are adjacent, so a list always continues the last field.
         for (name, value) in map {
             let Some(header) = Header::from_name(name.as_str()) else { continue };
+            let value = value.as_bytes().trim_ascii();
             match current {
                 Some((previous, start)) if previous == header => {
                     if matches!(header, Header::Token | Header::IfMatch) {
                         headers.encoded.push(b',');
-                        headers.encoded.extend_from_slice(value.as_bytes());
+                        headers.encoded.extend_from_slice(value);
                         headers.finish_field(start);
                     }
                 }
@@ -150,7 +152,8 @@ impl Headers {
     }
 
     /// Reads the result of `as_encoded`, and skips the headers of later releases. Returns `None` for
-    /// a truncated field, a repeated header, or a value with a control character.
+    /// a truncated field, a repeated header, or a value with a control character. Whitespace around a
+    /// value is removed, as in HTTP.
     pub fn decode(mut encoded: &[u8]) -> Option<Self> {
         let mut headers = Self::with_capacity(encoded.len());
         while !encoded.is_empty() {
@@ -160,7 +163,7 @@ impl Headers {
             if headers.contains(header) || !is_valid_value(value) {
                 return None;
             }
-            headers.insert(header, value);
+            headers.insert(header, value.trim_ascii());
         }
         Some(headers)
     }

@@ -77,3 +77,19 @@ async fn searches_and_lists_are_equal_by_every_protocol() {
         }
     }
 }
+
+#[tokio::test]
+async fn whitespace_around_a_key_is_ignored_by_every_protocol() {
+    let cluster = configure_cluster(1, 2).start().unwrap();
+    let sessions = create_sessions(&cluster);
+    let key = sessions[0].generate_idempotency_key().await.unwrap();
+    let memory = MemoryBody { text: "note".into(), ..MemoryBody::default() };
+    let mut ids = Vec::new();
+    for session in &sessions {
+        for key in [key.clone(), format!("{key} "), format!("\t {key}")] {
+            let options = WriteOptions { idempotency_key: Some(&key), ..WriteOptions::default() };
+            ids.push(session.add_memory("ada", &memory, options).await.unwrap().id);
+        }
+    }
+    assert!(ids.iter().all(|id| *id == ids[0]), "{ids:?}");
+}
