@@ -109,3 +109,4 @@ After the last fix, one of about 4,800 seeds failed. It counted damage after a t
 
 Seeds from 1,016,000,000 on also drop tombstones. 11 of the first 4,200 failed. In two, one old disk made every member of a shard obsolete; see [the horizon](tombstone-horizon.md).
 The other nine (R1, R3, C1, C5) ran before later corrections of the horizon and its checkers. Their causes were not all established.
+After those corrections, none of 3,000 further seeds failed.
