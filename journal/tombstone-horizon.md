@@ -57,7 +57,7 @@ Checker E5 requires that no usable disk, archived ones included, stores a versio
 
 
 Of 5,500 new seeds (3,000 plain, 1,500 with member changes and 1,000 with splits), 22 failed, and none showed a revived memory. Most were errors of the checkers, which are fixed.
-In two seeds, current disks became obsolete through an old one, which is a [known issue](../docs/known-issues.md#lost-or-revived-data-after-several-faults).
+In one, a current disk became obsolete through an old one, which is a [known issue](../docs/known-issues.md#lost-or-revived-data-after-several-faults).
 These failures, of that run and of a later unfinished one, have no confirmed cause:
 
 | Message | Circumstances |
