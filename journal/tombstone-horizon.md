@@ -34,20 +34,26 @@ a filter of dropped ids (it grows forever), and refusing creations until all mem
 ## Measurements
 
 `tools.peak steady-state --memories 150000 --memory-limit-mb 218 --steps 29000x445` on a disk: 8,500 writes a second, so a turnover takes 44 s. The history retention and the key lifetime were 4 s, and the tombstone retention 22 s.
-CPU is that of compaction and merges per applied write. RAM is that of the segment maps and row filters. Eight runs shared an otherwise idle machine with 32 cores, built without LTO. The table has two equal ones, whose verified answers were all right.
+CPU is that of compaction and merges per applied write. RAM is that of the segment maps and row filters. Five runs shared an otherwise idle machine with 32 cores, built without LTO, and all 41,900 verified answers were right.
+0.4.0 ran once, with the same history retention. The other columns have two equal runs.
 
-| Turnover | µs | µs of the whole replica | MB of disk | MiB of RAM | MiB of the process |
-|---|---|---|---|---|---|
-| 1 | 19.6 / 20.8 | 100 / 102 | 508 / 509 | 1.9 / 1.9 | 133 / 140 |
-| 2 | 30.0 / 29.5 | 110 / 107 | 596 / 597 | 4.5 / 4.5 | 158 / 159 |
-| 3 | 32.1 / 32.3 | 108 / 106 | 622 / 617 | 5.3 / 5.2 | 163 / 159 |
-| 5 | 33.3 / 31.2 | 112 / 110 | 630 / 631 | 5.8 / 5.8 | 159 / 162 |
-| 7 | 30.8 / 33.1 | 106 / 108 | 688 / 682 | 5.9 / 5.8 | 162 / 163 |
-| 9 | 32.0 / 32.4 | 107 / 112 | 635 / 642 | 6.2 / 6.2 | 162 / 160 |
-| 10 | 31.7 / 32.3 | 116 / 117 | 633 / 644 | 6.2 / 6.3 | 162 / 161 |
+| Turnover | 0.4.0: µs | MB of disk | MiB of RAM | Now: µs | MB of disk | MiB of RAM | µs of the whole replica, 0.4.0 and now |
+|---|---|---|---|---|---|---|---|
+| 1 | 32.7 | 547 | 2.2 | 18.1 / 19.8 | 522 / 526 | 2.1 / 2.1 | 127, 98 / 95 |
+| 2 | 44.1 | 661 | 5.9 | 27.1 / 26.0 | 600 / 606 | 4.5 / 4.6 | 141, 99 / 103 |
+| 3 | 47.6 | 753 | 9.1 | 24.9 / 29.3 | 607 / 617 | 4.9 / 5.1 | 137, 98 / 102 |
+| 4 | 50.4 | 847 | 12.1 | 29.4 / 27.4 | 616 / 625 | 5.4 / 5.3 | 148, 106 / 102 |
+| 5 | 49.0 | 978 | 15.3 | 25.7 / 25.6 | 620 / 626 | 5.4 / 5.8 | 140, 101 / 94 |
+| 6 | 53.0 | 1,087 | 18.4 | 25.8 / 29.5 | 615 / 625 | 5.6 / 5.6 | 150, 97 / 97 |
+| 7 | 54.7 | 1,156 | 21.6 | 27.0 / 27.9 | 622 / 625 | 5.8 / 5.7 | 152, 102 / 106 |
+| 8 | 65.7 | 1,273 | 24.6 | 29.9 / 28.7 | 607 / 612 | 5.8 / 5.6 | 159, 103 / 100 |
+| 9 | 60.4 | 1,339 | 27.5 | 24.2 / 26.3 | 629 / 622 | 5.9 / 5.8 | 152, 95 / 102 |
+| 10 | 62.4 | 1,445 | 30.7 | 30.3 / 29.0 | 629 / 627 | 6.0 / 5.9 | 153, 107 / 107 |
 
-From turnover 3 to 10, the CPU of compaction, the disk and the process's memory stay within 5%, and the whole replica's CPU within 10%. **The maps and filters grow by 17 to 21%,** mostly before turnover 5.
-**The target of 25 µs is missed.** The scan for checkpoints adds 1 µs.
+- From turnover 3 to 10, the disk grows by 2 to 4% and the whole replica's CPU by 5 to 9%. The process stays at 158 MiB. **The maps and filters grow by 16 to 22%,** and still by about 0.1 MiB in a turnover at the end. The cause was not found.
+- **The target of 25 µs is missed at this retention:** the means of turnovers 3 to 10 are 27.2 and 28.0. The scan for checkpoints adds 0.7 µs.
+- With a retention of 44 s, the means are 23.5 and 24.6 µs, because purges are half as frequent. The disk then ends at 740 MB, and the maps and filters grow from 7.3 to 9.2 MiB.
+- The first version took 32 µs at both retentions, among eight runs. Nearly half of its compaction was the scan for garbage, so timed passes now read the rows at 4 MiB/s instead of 16.
 
 ## Verification
 
