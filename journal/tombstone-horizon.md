@@ -64,7 +64,7 @@ Checker E5 requires that no usable disk, archived ones included, stores a versio
 
 Of 5,500 new seeds (3,000 plain, 1,500 with member changes and 1,000 with splits), 22 failed, and none showed a revived memory. Most were errors of the checkers, which are fixed.
 In one, a current disk became obsolete through an old one, which is a [known issue](../docs/known-issues.md#lost-or-revived-data-after-several-faults).
-These failures, of that run and of a later unfinished one, have no confirmed cause:
+After the fixes, 4 of 7,500 further seeds of the three kinds failed, again without a revival. These failures, some of them from an unfinished run, have no confirmed cause:
 
 | Message | Circumstances |
 |---|---|
@@ -72,6 +72,7 @@ These failures, of that run and of a later unfinished one, have no confirmed cau
 | M1: a drain is not acknowledged | A member that was added to a child shard never linked. |
 | E1: removed an entry, or compacted a member change | The only intact copy was on an obsolete disk, so probably the checker's accounting |
 | P1: a node stores the other child | A split and an old disk |
+| R3: a node is not ready | The last copy of an entry was destroyed after member changes. |
 | T3: a repeat got `idempotency_conflict` | Its memory had been deleted 3 s earlier. |
 
 Four planted bugs are caught. Two others were not caught in 300 seeds, so these rules rest on reasoning: the merge before the drop, and the lowering of the clean time.
