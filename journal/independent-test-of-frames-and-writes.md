@@ -14,7 +14,7 @@ It wrote its own framed client and filter oracle in Python, and read the code to
 | Rate limits, and a revocation during an export and an upload, direct and forwarded | Enforced |
 | 58,000 puts of the Rust client through resets, half-closes, stalls, evictions, kills, pauses and shutdowns | None of the 5,263 definite failures was applied, and all 48,425 receipts were |
 | Mutated and truncated frames, unread responses, false lengths, and floods of pings and cancellations, with a budget of 64 MiB | No crash, and at most 128 MiB resident. Another tenant had no error, and waited at most 0.5 s. |
-| The CLI against 0.4.0 and the reverse, and through nginx, with and without TLS and a path | All seven commands work |
+| The CLI against 0.4.0 and the reverse, and through nginx, with and without TLS and a path | All eight commands work |
 
 A sequential Python client made 20,000 searches in each of ten alternating rounds. No difference exceeds the noise.
 
@@ -37,7 +37,7 @@ These differences remain:
 From 53 to 923 clients sent patches, batches of up to 300, conditional updates, deletes by filter and erases to the same memories on three replicas of a shard, and cancelled a tenth of them.
 The five runs had no fault, kills and pauses, full disks, a small budget, and a throttled index. Each patch set a key of its own, and the logs were searched for the marker of each refused write.
 
-Of 56,000 writes, each that was not cancelled or cut got an answer. No acknowledged patch was missing, no refused write was in a log, and all audits agreed. The slowest answer took 10 s, in the run with 923 clients.
+Of 53,000 writes, each that was not cancelled or cut got an answer. No acknowledged patch was missing, no refused write was in a log, and all audits agreed. The slowest answer took 10 s, in the run with 923 clients.
 The black-box check passed on six replicas with `--keys --seed 9101` (20 faults), and with `--operations --seed 9102` (full queues and disks, power losses): 41,000 verified reads in all.
 
 ## Stripes
