@@ -50,6 +50,20 @@ async def test_line_with_rewritten_number_is_not_duplicated(import_records):
         assert len(memories) == 1
 
 
+@mark_known_issue("the line equals the export of a text with a backslash")
+async def test_export_that_postgres_copy_has_escaped_is_not_misread(module_cluster):
+    client, replica = ApiClient(module_cluster, "copied"), module_cluster.replicas[0]
+    await client.commit_write(replica, "PUT", "memories/m", {"text": "two\nlines"})
+    line = await module_cluster.run_until_success(replica, "export", "--assistant=copied")
+    await run_cli(
+        module_cluster, replica, "import", "-", "--overwrite", stdin=line.replace("\\", "\\\\")
+    )
+    await module_cluster.wait_until_replicated()
+    memory = await client.get_memory(replica, "m")
+    with check_promise():
+        assert memory["text"] == "two\nlines"
+
+
 async def test_line_keeps_the_id_that_release_0_3_0_derived(module_cluster, import_records):
     await import_records(*({"assistant": "legacy", "metadata": {"rank": n}} for n in (1.0, 1, 1.0)))
     ids = await ApiClient(module_cluster, "legacy").list_ids(module_cluster.replicas[0])

@@ -22,6 +22,7 @@ from tools.blackbox.harness.ports import find_free_ports
 
 GUIDE = (Path(__file__).parents[3] / "docs/migration.md").read_text()
 TEXTS = ["C:\\new", "two\nlines\tand a tab", 'a "quote"', "東京 🍕", "\\N"]
+MEM0_PAYLOAD = {"hash": "0" * 32, "user_id": "u"}
 VECTORS = [[index + 0.5, -0.25] + [1.0] * (DIMENSION - 2) for index in range(len(TEXTS))]
 
 
@@ -167,6 +168,18 @@ def test_mem0(provider, request, tmp_path, monkeypatch):
     [
         (r'{"assistant" : "a", "text" : "two\\nlines"}', [], "line 1: all of its backslashes"),
         (r'{"assistant":"a","text":"a \\"quote\\""}', [], "--escapes postgres-copy"),
+        (r'{"assistant":"a","id":"0","text":"two\\nlines"}', [], "line 1: all of its backslashes"),
+        (
+            r'{"assistant":"a","id":"0","text":"two\\nlines","metadata":{},'
+            '"created_at":"2020-01-02T00:00:00+00:00","updated_at":"2020-01-02T00:00:00+00:00"}',
+            [],
+            "line 1: all of its backslashes",
+        ),
+        (
+            json.dumps({"data": "tea"} | MEM0_PAYLOAD),
+            ["--assistant=a", "--map=text=data", "--map=metadata=*"],
+            "recallstore.mem0.copy_memories",
+        ),
         (r'{"text":"\"a\""}', ["--assistant=a", "--escapes=postgres-copy"], "single backslash"),
         ('{"text": "x", "vector": [1]}', ["--assistant=a"], 'no field reads the key "vector"'),
         ('{"assistant": "b", "text": "x"}', ["--assistant=a"], 'the key "assistant"'),
@@ -187,13 +200,26 @@ def test_a_record_that_would_be_misread_is_refused(client, content, options, cau
     assert client.count_memories(["a", "b"]) == 0
 
 
-def test_a_doubtful_record_that_must_import_gets_a_warning(client, assistant):
-    exported = json.dumps({"assistant": assistant, "id": "0", "text": TEXTS[0]})
-    assert "warning: all backslashes" in run_import(exported).stderr
-    assert client.get_memory(assistant, "0").text == TEXTS[0]
-    payload = json.dumps({"id": 1, "data": "tea", "hash": "0", "user_id": "u"})
-    result = run_import(payload, f"--assistant={assistant}", "--map=text=data", "--map=metadata=*")
-    assert "copy_memories" in result.stderr
+def test_an_export_imports_although_it_resembles_a_misread(client, assistant):
+    client.put_memory(assistant, "0", TEXTS[0], metadata=MEM0_PAYLOAD)
+    exported = subprocess.check_output([BINARY, "export", f"--assistant={assistant}"], text=True)
+    result = run_import(exported.replace(assistant, f"{assistant}-copy"))
+    assert result.returncode == 0
+    assert "warning: all backslashes" in result.stderr
+    memory = client.get_memory(f"{assistant}-copy", "0")
+    assert (memory.text, memory.metadata) == (TEXTS[0], MEM0_PAYLOAD)
+
+
+def test_a_refused_record_imports_with_the_options_that_its_errors_name(client, assistant):
+    record = {"assistant": assistant, "id": "0", "text": TEXTS[0], "metadata": MEM0_PAYLOAD}
+    options = []
+    for option in ("--allow-mem0-records", "--escapes json"):
+        assert option in run_import(json.dumps(record), *options).stderr
+        assert client.get_memory(assistant, "0") is None
+        options += option.split()
+    assert run_import(json.dumps(record), *options).returncode == 0
+    memory = client.get_memory(assistant, "0")
+    assert (memory.text, memory.metadata) == (TEXTS[0], MEM0_PAYLOAD)
 
 
 def test_a_long_indented_array_keeps_every_value(client, assistant):

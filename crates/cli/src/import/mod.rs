@@ -62,6 +62,9 @@ pub struct ImportArguments {
     /// How backslashes are written. It is needed only if the file is ambiguous
     #[arg(long, value_name = "FORMAT")]
     escapes: Option<Escapes>,
+    /// Store the records of mem0 as plain memories, which the mem0 adapter does not find
+    #[arg(long)]
+    allow_mem0_records: bool,
     #[command(flatten)]
     mapping: Mapping,
     #[command(flatten)]
@@ -74,8 +77,16 @@ pub struct ImportArguments {
 type ParsedChunk = (usize, Vec<Result<Line>>);
 
 pub async fn run_import(arguments: ImportArguments) -> Result<()> {
-    let ImportArguments { file, skip_invalid, overwrite, escapes, mapping, model, transfer } =
-        arguments;
+    let ImportArguments {
+        file,
+        skip_invalid,
+        overwrite,
+        escapes,
+        allow_mem0_records,
+        mapping,
+        model,
+        transfer,
+    } = arguments;
     mapping.check_options()?;
     let (input, total_bytes) =
         open_input(&file).with_context(|| format!("cannot open {}", file.display()))?;
@@ -87,7 +98,7 @@ pub async fn run_import(arguments: ImportArguments) -> Result<()> {
         Some(embedder) => Some(Arc::new(LineEmbedder::connect(embedder, dimension, unit).await?)),
         None => None,
     };
-    let parser = Arc::new(Parser { dimension, unit, mapping, escapes });
+    let parser = Arc::new(Parser { dimension, unit, mapping, escapes, allow_mem0_records });
     // Each chunk has a task, so that its requests progress while the scheduler is full.
     let start_chunk = |chunk| {
         let task = tokio::spawn(prepare_chunk(chunk, parser.clone(), embedder.clone()));

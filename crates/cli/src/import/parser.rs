@@ -17,6 +17,7 @@ use serde_json::value::RawValue;
 
 use super::escapes::{Backslashes, Escapes, classify_backslashes, decode_copy_text};
 use super::mapping::Mapping;
+use super::misreads::{MEM0_RECORD, has_export_keys, has_mem0_payload};
 use super::reader::{BYTE_ORDER_MARK, Chunk, MAX_LINE_BYTES, RecordUnit};
 
 pub const DOUBLED_BACKSLASHES: &str = "all of its backslashes are doubled, as PostgreSQL's COPY \
@@ -30,8 +31,8 @@ pub struct Line {
     /// Present if the record has no id.
     pub content_hash: Option<ContentHash>,
     pub backslashes: Backslashes,
-    /// Whether the record needed a conversion, or has the spacing of PostgreSQL's functions.
-    pub is_foreign: bool,
+    /// Whether `backslashes` is `Doubled`, and the line has the form of an export.
+    pub is_doubled_export: bool,
 }
 
 pub struct Parser {
@@ -39,6 +40,7 @@ pub struct Parser {
     pub unit: RecordUnit,
     pub mapping: Mapping,
     pub escapes: Option<Escapes>,
+    pub allow_mem0_records: bool,
 }
 
 impl Parser {
@@ -86,9 +88,12 @@ impl Parser {
         check_record(&mut record, self.dimension)?;
         // `json_build_object` puts a space before each colon.
         let first_key_end = json.split(|byte| *byte == b':').next().unwrap_or_default();
-        let is_foreign = is_converted || first_key_end.ends_with(b" ");
+        let is_export =
+            || !is_converted && !first_key_end.ends_with(b" ") && has_export_keys(&json);
+        ensure!(self.allow_mem0_records || !has_mem0_payload(&record) || is_export(), MEM0_RECORD);
+        let is_doubled_export = backslashes == Backslashes::Doubled && is_export();
         let content_hash = record.id.is_none().then(|| hash_content(&record));
-        Ok(Line { number, record, content_hash, backslashes, is_foreign })
+        Ok(Line { number, record, content_hash, backslashes, is_doubled_export })
     }
 
     /// Also returns whether the record needed a conversion.
