@@ -142,10 +142,10 @@ def add_fact(monkeypatch):
     return add_fact
 
 
-def list_links(memory):
+def list_links(memory, entity_count=1):
     """A link that was added in a partition is also in an entity record of its own."""
     [entities] = memory.entity_store.list(SCOPE)
-    assert {entity.payload["data"] for entity in entities} == {"Oslo"}
+    assert [entity.payload["data"] for entity in entities] == ["Oslo"] * entity_count
     return sorted({id for entity in entities for id in entity.payload["linked_memory_ids"]})
 
 
@@ -153,9 +153,9 @@ async def test_concurrent_adds_keep_their_entity_links(module_cluster, memories,
     memory_ids = [add_fact(memories[0], "Lives in Oslo")]
     async with partition_regions(module_cluster):
         memory_ids += map(add_fact, memories, ["Works in Oslo", "Studied in Oslo"])
-    assert list_links(memories[0]) == sorted(memory_ids)
+    assert list_links(memories[0], entity_count=3) == sorted(memory_ids)
     memories[0].delete(memory_ids.pop())
-    assert list_links(memories[0]) == sorted(memory_ids)
+    assert list_links(memories[0], entity_count=2) == sorted(memory_ids)
 
 
 @pytest.mark.parametrize("method", ["delete", "update", "async_delete"])
@@ -178,7 +178,7 @@ async def test_removal_keeps_entity_link_of_concurrent_add(
             # mem0 removes links only once it has opened the store of its entities.
             assert memory.entity_store
             await memory.delete(removed_id)
-    assert list_links(memories[0]) == sorted(memory_ids)
+    assert list_links(memories[0], entity_count=2) == sorted(memory_ids)
 
 
 async def test_removal_of_last_link_keeps_entity_of_add_after_its_list(

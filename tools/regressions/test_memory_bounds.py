@@ -220,10 +220,18 @@ async def fetch_map_and_filter_bytes(cluster, replica):
     return float(map_bytes) + float(filter_bytes)
 
 
-@mark_known_issue("segment maps and row filters stay resident for every deleted id")
-async def test_deleted_ids_do_not_stay_in_memory(tmp_path, wait_for_promise):
+ERASED_IDS = mark_known_issue("segment maps and row filters stay resident for every erased id")
+
+
+@pytest.mark.parametrize("removal", ["delete", pytest.param("erase", marks=ERASED_IDS)])
+async def test_removed_ids_do_not_stay_in_memory(tmp_path, wait_for_promise, removal):
     id_count, batch_size = 10_000, 500
-    tuning = TUNING | {"history_retention_seconds": 1}
+    tuning = TUNING | {
+        "history_retention_seconds": 1,
+        "min_key_lifetime_seconds": 1,
+        "tombstone_retention_seconds": 4,
+    }
+    templates = [{"op": "put", "text": "tea"}] + [{"op": "delete"}] * (removal == "delete")
     async with run_cluster(tmp_path, replicas_per_region=2, tuning=tuning) as cluster:
         client, replica = ApiClient(cluster), cluster.replicas[0]
         initial_bytes = await fetch_map_and_filter_bytes(cluster, replica)
@@ -231,9 +239,11 @@ async def test_deleted_ids_do_not_stay_in_memory(tmp_path, wait_for_promise):
             operations = [
                 operation | {"id": str(index)}
                 for index in range(start, start + batch_size)
-                for operation in ({"op": "put", "text": "tea"}, {"op": "delete"})
+                for operation in templates
             ]
             await client.commit_batch(replica, operations)
+        if removal == "erase":
+            await client.erase_assistant(replica)
 
         async def assert_growth_is_below_one_byte_per_id():
             await cluster.compact_log(replica)
