@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 import aiohttp
 
+from recallstore._token import decode_timestamp
 from tools.blackbox.recording import Json
 from tools.regressions.growth.cluster import GrowingCluster
 from tools.regressions.growth.history import History, MemoryKey, Read, Version
@@ -23,6 +24,10 @@ ATTEMPT_TIMEOUT = aiohttp.ClientTimeout(1)
 MAX_LIVE_COUNT = 30
 ARCHIVE_SIZE = 25
 """The number of memories in each assistant of the archive."""
+
+
+def decode_token_time(token: str) -> int:
+    return max(map(decode_timestamp, token.encode().split(b","))) if token else 0
 
 
 @dataclass
@@ -56,7 +61,11 @@ class Client:
             ) as raw:
                 content, shard_id = json.loads(await raw.read()), raw.headers.get("Recall-Shard")
                 response = Response(name, raw.status, content, shard_id)
-                self.version_time = max(self.version_time, int(raw.headers.get("Recall-Time", 0)))
+                response_time = int(raw.headers.get("Recall-Time", 0))
+                self.version_time = max(self.version_time, response_time)
+                # Otherwise the session's next key would get `invalid_timestamp`.
+                if raw.ok and response_time < decode_token_time(content.get("token", "")):
+                    self.violations.append(f"{path} on {name} has a Recall-Time before its token")
         except (aiohttp.ClientError, TimeoutError):
             response = Response(name, NO_RESPONSE)
         self.counts[response.get_error_code()] += 1

@@ -7,6 +7,7 @@ mod streams;
 mod subrequests;
 
 use recallstore_api::AssistantSelection;
+use recallstore_api::headers::Header;
 use recallstore_model::{ErrorCode, KeyScope, ShardMap, ShardRange, ShardRecord, StoreError};
 use recallstore_replica::{Scope, check_scope};
 use serde::Deserialize;
@@ -65,8 +66,13 @@ impl RoutedRequest<'_, '_> {
             }
         };
         let result = result.or_else(|failure| subrequests.render_failure(failure));
+        let time = subrequests.latest_time.max(self.api.replica.get_time().map(|time| time.0));
         self.body.peeked = body;
-        result.map(Some)
+        let mut response = result?;
+        if let Some(time) = time {
+            response.head.headers.insert_integer(Header::Time, time);
+        }
+        Ok(Some(response))
     }
 
     /// Refuses a subrequest unless this replica serves all of its `range`.

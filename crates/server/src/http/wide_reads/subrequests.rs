@@ -62,6 +62,8 @@ impl Subrequest {
 pub(super) struct SentSubrequest {
     shard_id: ShardId,
     token: String,
+    /// The `Recall-Time` of the response.
+    time: Option<u64>,
 }
 
 pub(super) struct Subrequests<'s, 'a, 'm> {
@@ -70,6 +72,8 @@ pub(super) struct Subrequests<'s, 'a, 'm> {
     pub owners: &'s [&'s ShardRecord],
     scope: &'s Scope,
     read: MergedReadFields,
+    /// The latest `Recall-Time` of the shards. Their token parts can be ahead of this replica's clock.
+    pub latest_time: Option<u64>,
 }
 
 impl<'s, 'a, 'm> Subrequests<'s, 'a, 'm> {
@@ -79,7 +83,7 @@ impl<'s, 'a, 'm> Subrequests<'s, 'a, 'm> {
         owners: &'s [&'s ShardRecord],
     ) -> Self {
         let token = TokenSet::parse(request.body.executor.token.sent().as_str());
-        Self { request, owners, scope, read: MergedReadFields::new(token) }
+        Self { request, owners, scope, read: MergedReadFields::new(token), latest_time: None }
     }
 
     pub fn executor(&mut self) -> &mut RequestExecutor {
@@ -145,7 +149,10 @@ impl<'s, 'a, 'm> Subrequests<'s, 'a, 'm> {
                         sent_token: token,
                     })
                 }
-                _ => Ok((SentSubrequest { shard_id: shard.id, token }, response)),
+                _ => {
+                    let time = response.head.headers.get_integer(Header::Time);
+                    Ok((SentSubrequest { shard_id: shard.id, token, time }, response))
+                }
             }
         }
     }
@@ -194,6 +201,7 @@ impl<'s, 'a, 'm> Subrequests<'s, 'a, 'm> {
     }
 
     pub fn add_read_fields(&mut self, sent: SentSubrequest, read: ReadFields) {
+        self.latest_time = self.latest_time.max(sent.time);
         self.read.add_fields(sent.shard_id, &sent.token, read);
     }
 
