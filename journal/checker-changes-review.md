@@ -26,3 +26,54 @@ The largest gap was C7, which no history checker tested. The black-box check [no
 | A trace names a later erase after a compaction, and a batch is reported as lost to itself. | C5 | The known issues |
 | A word after an escaped newline is not found. This was reproduced on a running cluster. | None | `docs/search.md` |
 | A long keyword query over uncached text takes many seconds. | None | `docs/search.md` |
+
+# The checks that changed with splits, horizons and the lock
+
+Another model, which wrote none of these changes, read every changed or deleted test, checker, required event and planted bug from `7e5f39f2` to `0fc8e3e6`. It planted no new bug, and did not run the existing ones.
+
+## Narrowed
+
+| Check | What it had accepted | Now |
+|---|---|---|
+| The simulator's R1 | In a seed with checkpoints, any synced entry above the watermark | Only a checkpoint. The fixed seeds and 300 from 1,000,000,100 pass. |
+| mem0's `list_links` | Any number of entity records, also without a partition | One record, and one more for each link that was added in a partition |
+| `test_deleted_ids_do_not_stay_in_memory` | Its expected failure waited 4 s for tombstones that stay 7 days, so it could not notice their expiry, and no longer tested its known issue. | With a retention of 4 s it must pass for deleted ids, and is expected to fail for erased ones. |
+
+## As strict as before
+
+| Change | Reason |
+|---|---|
+| R4 reads the links from before the tick. | An open link must still meet its targets. A link that the tick closed counts as a contact only if it met them. |
+| C4 treats the generations of adds and imports as one. | Equal ETags still need equal values and ranks in every field. |
+| E1, E2, C1, R2, R3, S1, S3, S7, W1 and W6 know of horizons and splits. | Each exception needs a logged horizon or a name outside the shard, so no earlier seed reaches one. E5 checks each drop, and the model keeps every tombstone. |
+| The black-box checks of gaps, traces and key ages know of horizons. | They apply only past the run's tombstone retention, and a planted fault shows that for traces. Such a run accepts one gap a second on the member with the lowest name. |
+| The black-box attribution of writes with an ETag | It is stricter: only the receiver can have committed them. |
+| The conformance hook for `/trace` | It accepts only a trace whose current entry is a delete. |
+| `test_index_without_rows`, the command relay | They follow a longer trailer and a new preface. No assertion changed. |
+| The shard-map merge | The earlier assertions stay, and three contradictions are new. |
+| `transfer.rs`, `test_settings.py`, the invalid URL | An integer id, a leading array and a path are now valid. A fractional id, a later array and a query took their place. |
+| `test_mcp_calls.py` | No result reaches 16 MiB any more. It requires all 50 ids once, and `test_mcp.py` the exact pages. |
+| Two latch events replace `copying an entry of an outdated plan`. | That code is deleted, and both new events are required. |
+| Two rare events left the required lists. | One scenario asserts the first event, and another the shards that the second one leads to. |
+| The recovered put's scenario writes 40 entries instead of 60. | It asserts both events of its path, and is no longer expected to fail. |
+| Ten planted bugs follow moved code. | Each plants the same fault. |
+
+## Gaps that remain
+
+| Change | What it misses |
+|---|---|
+| `check_single_winners` | It excuses a cut or pause of any length, and the 2.5 s after it, although C7 holds across a reconnection. Only `test_conditional_writes.py` tests that. It reads only the header `If-Match`, and so no ETag in a batch. |
+| The same, with only kills | The pair that [an earlier run](conditional-writes.md) excused could not be examined, because its history is gone. Five new runs with 138 kill faults and 2,277 acknowledged writes with an ETag had no pair, excused or not. |
+| The erased put's scenario now expects losses to the erase. | That is exact, and follows W6. But no scenario covers the rule that a put which arrived erased is the next write of a later add. |
+| `shard_provisioning` no longer requires that a replica without `[shard]` is refused. | Such a file now equals one from before a split. With it, both members of a new `s0` became ready as `s`. They refused or forwarded the names of `s1`, because their map has it. |
+| T1 accepts `wrong_shard`, and `behind_token` for a child's token, from a replica that holds an attempt. | T1 names neither. The client must not take such a refusal for the outcome of its first attempt. |
+| T3 accepts `idempotency_conflict` once the delete is older than the key lifetime. | The replica need not have held that delete for the retention. |
+| C6 reads the minimum key lifetime from the settings. | A shorter default would pass the simulator. |
+| An audit that spans a detach is not checked. | Its report can be of either shard. The final audits are checked. |
+| `stalled_and_abandoned_requests_share_few_connections` turns the framed protocol off. | It no longer tests the client's default. |
+
+## An import that only warned
+
+`recallstore import` stored a line of `row_to_json` with doubled backslashes, and a record of mem0, with a warning. Refusing every such line would refuse the export of the text `C:\new`.
+But an export always has an id and both times with the suffix `Z`, while PostgreSQL writes an offset as digits. So every other ambiguous line is now refused, and `--escapes` or `--allow-mem0-records` imports it.
+The cost is that a file from a user's own script can need one of those options. An export that has itself passed through `COPY` equals another export byte for byte, and is a known issue.
