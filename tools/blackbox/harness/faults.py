@@ -104,6 +104,8 @@ class FaultInjector:
         }
         if cluster.options.drops_tombstones:
             self.add_operations({"drop_tombstones": functools.partial(wait_for_drop, cluster)})
+            # The downtime would appear to exceed the retention, so a cut-off region waits (R4).
+            self.skip_reasons["clocks_ahead"] = "needs a longer tombstone retention"
         for name in self.faults:
             if (
                 name.startswith(("power_loss", "read_error"))
