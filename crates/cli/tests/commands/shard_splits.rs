@@ -109,6 +109,22 @@ fn a_member_joins_a_child_whose_split_the_files_lack() {
 }
 
 #[test]
+fn an_addition_to_a_child_passes_over_its_detached_sibling() {
+    let cluster = configure_parent().start().unwrap();
+    let run = |line: &str| run_line(&cluster, cluster.directory(), line);
+    run_split(&cluster, "shard split s --at m").expect_success();
+    for replica in cluster.replicas() {
+        wait_until("the split is complete", || {
+            let status = replica.get_status();
+            status["shard_id"] != "s" && status["shard_phase"] == "complete"
+        });
+    }
+    // The files still list all replicas under the parent, so one command starts at a sibling.
+    run("cluster add r1-5 --region r1 --shard s1").expect_success();
+    run("cluster add r1-6 --region r1 --shard s0").expect_success();
+}
+
+#[test]
 fn backups_deletions_and_purges_cross_a_split() {
     // The limit keeps the cleanup pending during the commands that follow the activation.
     let source = configure_parent().with_tuning("compaction_bytes_per_second", 20_000);

@@ -87,6 +87,10 @@ impl ShardState {
     /// an addition that follows the activation.
     pub(crate) fn check_addition(&self, member: &Member) -> Result<(), StoreError> {
         let (Member { name, initial_shard_id, .. }, stored_id) = (member, self.stored.id);
+        // The sender may not know of a detach yet, and then tries the other child's members.
+        if !initial_shard_id.is_related_to(stored_id) {
+            return Err(build_other_shard_error(member, *initial_shard_id));
+        }
         let is_in_stored_shard = self.plans.locate_member(member, stored_id) == stored_id;
         if !is_in_stored_shard || initial_shard_id.depth() > stored_id.depth() + 1 {
             return Err(StoreError::invalid_request(format!(
@@ -100,12 +104,8 @@ impl ShardState {
 
     /// Fails if `member` serves the other child of an unfinished split.
     pub(crate) fn check_served_member(&self, member: &Member) -> Result<(), StoreError> {
-        let (name, id) = (member.name, self.plans.find_served_shard(member, &self.stored).id);
-        if id == self.served.id {
-            return Ok(());
-        }
-        let message = format!("{name} belongs to shard {id}; send the request to a member of that");
-        Err(StoreError::new(ErrorCode::WrongShard, message))
+        let id = self.plans.find_served_shard(member, &self.stored).id;
+        if id == self.served.id { Ok(()) } else { Err(build_other_shard_error(member, id)) }
     }
 
     /// Fails from the proposal to the detach, because concurrent drains could empty a child.
@@ -180,4 +180,11 @@ impl Snapshot {
         let initial_shard_id = added.unwrap_or_default();
         state.check_served_member(&Member { name, initial_shard_id, ..state.own_member.clone() })
     }
+}
+
+fn build_other_shard_error(member: &Member, shard_id: ShardId) -> StoreError {
+    let name = member.name;
+    let message =
+        format!("{name} belongs to shard {shard_id}; send the request to a member of that");
+    StoreError::new(ErrorCode::WrongShard, message)
 }
