@@ -47,7 +47,7 @@ Twelve clients on six replicas incremented one counter. The round trip between t
 
 After both fixes, 1,150 increments all counted under 42 kills, pauses, resets, silent links and slow links. So did 743 batches that each moved a unit between two of eight counters, under 48 faults. There was no livelock.
 
-**Remote clients starve on a hot memory.** The region of the last writer learns each new ETag first, so one replica won 80 to 90% of the increments, and the other two regions together 0 to 12%. Only a lock that a client holds from its read on could change that.
+**Remote clients starve on a hot memory.** The region of the last writer learns each new ETag first, so one replica won 83 to 94% of the increments, and the other two regions together 0 to 12%. Only a lock that a client holds from its read on could change that.
 
 | Puts of distinct ids, 500 a second | `If-Match: *` | An ETag |
 |---|---|---|
