@@ -1,6 +1,5 @@
 //! The replica's central lock, and the execution of what the protocol decides under it.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +7,7 @@ use parking_lot::Mutex;
 use recallstore_replication::{Action, Message, ProtocolSettings, Replicator, VersionClock};
 
 use crate::control::membership::MembershipState;
-use crate::peers::ShipJob;
+use crate::ship_queue::ShipQueue;
 use crate::store::Store;
 use crate::store::missing_parents::ParentSearch;
 use crate::time::stall_detector::StallDetector;
@@ -20,7 +19,7 @@ pub(crate) struct Core {
     pub replicator: Replicator,
     pub membership: MembershipState,
     pub committer: Committer,
-    pub ship_jobs: VecDeque<ShipJob>,
+    pub ship_queue: ShipQueue,
     pub parent_search: Option<ParentSearch>,
     pub counters: Counters,
     pub next_maintenance_at: Duration,
@@ -87,7 +86,7 @@ impl SharedCore {
                 }
                 Action::CloseLink(link) => self.host.close_link(link),
                 Action::ReadLog(read) => {
-                    core.ship_jobs.push_back(ShipJob::Stream(read));
+                    core.ship_queue.push_read(read);
                     self.host.wake_worker(Worker::Ship);
                 }
                 Action::PublishView(view) => {
@@ -107,10 +106,11 @@ impl SharedCore {
         result
     }
 
-    /// Returns the monotonic time at which the protocol or a waiting write needs the next tick.
+    /// Returns the monotonic time at which the protocol or a waiting job needs the next tick.
     fn compute_next_tick_time(&self, core: &Core) -> Duration {
         let write_due_at = core.committer.get_next_tick_time(&self.version_clock);
+        let job_due_at = write_due_at.min(core.ship_queue.get_wake_time());
         (core.replicator.get_next_tick_time())
-            .min(write_due_at.max(core.replicator.get_earliest_tick_time()))
+            .min(job_due_at.max(core.replicator.get_earliest_tick_time()))
     }
 }
