@@ -56,7 +56,6 @@ The disk moved 1.5 to 1.7 GB/s in all, where `dd` writes such disks at 1.2 to 3 
 
 ## What remains
 
-- **The receivers read 1.7 times the backlog from their disk.** Probably the relay's neighbor falls out of its cache of recent frames, and the relay then reads all origins' entries to ship one origin's. The smaller regional window may contribute. Those reads also fill the page cache.
+- The receivers read 1.7 times the backlog from their disk, and after the heal on twelve machines the conflict workers took about two cores in all for 6 s. [A later entry](heal-costs.md) has the causes and the changes.
 - The cache was far from full, so whether it keeps 80% of its size was not measured. Uncounted memory stayed under a tenth of the limit.
-- After the heal on twelve machines, the conflict workers took about two cores in all for 6 s. They read the entry of each put or delete that follows another origin's version, which is the likely cost. A parent in such rows would avoid it.
 - If a sender's only peer in its region fails during the heal, its writes time out until another region has caught up on its origin, because copies are confirmed in order.
