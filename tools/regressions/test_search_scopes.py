@@ -12,9 +12,20 @@ NARROW_SEARCH = {"text": "tea", "assistant_prefix": "users.ada."}
 SEARCH_COUNT = 100
 
 
-def count_read_bytes(replica):
-    lines = Path(f"/proc/{replica.get_process().pid}/io").read_text().splitlines()
+def read_rchar(directory):
+    lines = (directory / "io").read_text().splitlines()
     return int(dict(line.split(": ") for line in lines)["rchar"])
+
+
+def count_read_bytes(replica):
+    """Counts the reads of all threads but the scrub's, which depend only on the elapsed time."""
+    process = Path(f"/proc/{replica.get_process().pid}")
+    scrub_bytes = 0
+    for directory in (process / "task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if (directory / "comm").read_text() == "scrub\n":
+                scrub_bytes += read_rchar(directory)
+    return read_rchar(process) - scrub_bytes
 
 
 def count_blocking_thread_waits(replica):
