@@ -133,14 +133,11 @@ def read_cpu_seconds(directory: Path) -> float:
 
 
 def read_network() -> Sample:
-    """Returns the TCP segments that this machine has sent, and those that it has sent again."""
+    """Returns the TCP segments that this machine has sent again."""
     lines = Path("/proc/net/snmp").read_text().splitlines()
     names, values = (line.split() for line in lines if line.startswith("Tcp:"))
     counts = dict(zip(names, values, strict=True))
-    return {
-        "network_packets": int(counts["OutSegs"]),
-        "network_retransmissions": int(counts["RetransSegs"]),
-    }
+    return {"network_retransmissions": int(counts["RetransSegs"])}
 
 
 def read_machine_seconds() -> Sample:
