@@ -1,0 +1,58 @@
+# Growth under load
+
+## The command
+
+`cluster grow` prepares one new replica for each member, adds those, and splits the shard. It can run for hours, so every step can be repeated, and `growth.json` holds the plan.
+
+| Problem | Options | Choice |
+|---|---|---|
+| The preparation is interrupted | Write the plan last, which leaves directories that `cluster up` would start and wait for forever. Write it first, which lets `cluster up` start incomplete ones. | The plan is `growth.draft` while the directories are written. The next command deletes a draft's directories, and `cluster up` skips them. |
+| When has a new replica caught up? | Wait for `lag` 0. At 85,000 operations a second, five of twelve healthy replicas showed that in at most 1% of their samples. | It is ready, and its lag is 0 or below what it has received since the previous poll. |
+| Does a default boundary exist? | A dry run of the split. Before the additions, a shard of two or three members fails its member counts. | List two assistants of the range. |
+| Is the new replica running? | Ask for its status, which sends the admin key to whatever program has the port. | `/healthz` without a key. |
+| A host gains replicas | The memory limit was divided at the start. Six old replicas would keep a sixth each, and six new ones take a seventh each. | The limit follows the shard map every 2 s. Budgets and threads stay until a restart. |
+| Should new replicas inherit `[tuning]`? | They may have other machines, and scripts append that table to generated files. | No, as with `cluster add`. |
+
+Two faults showed in the first tests. The command locked the cluster's directory against a second command, and then waited for its own lock, because the function that replaces a file had begun to lock that directory too. It now locks `ca.crt`.
+And a `shard list` right after two concurrent splits showed one parent in one of six runs, because the answering replica had not heard of the other split. The command now waits up to 15 s until all reachable members list the children.
+
+## Six machines become twelve
+
+The build was 31220272 with LTO. Each 8-core machine had 1,317 MiB, the regions were 80 ms apart, and three generators sent 60,000 operations a second to 3 million memories. The growth started at second 120.
+The hosts were noisy: they took 14% of the time in the first run and about 20% in the second, and up to half of one machine's. All 190,397 and 213,744 verified answers were right.
+
+```sh
+python3 -m tools.peak init --memories 3000000 --memory-limit-mb 1317 --grow-at 120 --steps 20000x20,60000x440 --new-hosts ...
+```
+
+| Without faults | Before, seconds 60 to 120 | The copy | 10 s around the split | The cleanup | After |
+|---|---|---|---|---|---|
+| CPU per operation, µs | 250 | 454 | 363 | 279 | 268 |
+| Search p50 / p99 at the callers, ms | 7.2 / 261 | 13 / failures | 8.5 / 136 | 6.0 / 62 | 6.0 / 68 |
+| Search p99 of the median generator, ms | 36 | Failures | 92 | 42 | 37 |
+| Write p50 / p99, ms | 39 / 805 | 105 / 771 | 42 / 324 | 30 / 149 | 31 / 142 |
+| Failed or over 1 s | 0.17% | **2.5%** | 0.0002% | 0.013% | 0 |
+| Device reads per search | 2.1 | 3.2 | 3.5 | 0.8 | 0.7 |
+| Stored on a replica at the end, GB | 10.4 | 11.1 to 12.4 | | 6.7 to 8.5 | 6.1 to 6.8 |
+
+| Seconds after the start, until all were | Half / 90% / last | Limit | Computing / network and other processes / disk / steal / idle until 90%, % | With the faults |
+|---|---|---:|---|---|
+| Ready, of the six new replicas | 62 / 115 / 115 | 9 | 13 / 6 / 7 / 15 / 58 | 60 / 130 / 130 |
+| Activated | 117 / 117 / 117 | | 27 / 9 / 9 / 14 / 41 | 179 / 179 / 179 |
+| Detached | 118 / 118 / 118 | | | 185 / 185 / 185 |
+| Complete | 260 / 271 / 274 | 11 | 22 / 9 / 6 / 14 / 50 | 338 / 387 / 406 |
+
+The limit counts only the CPU for applying the entries. Half of the new replicas wait for the other half by design. The last one to complete had applied 1.4 times the median's entries, and with the faults had lost 51% to its host.
+
+- **The time and the balance meet their targets.** The growth took 275 s of the ten minutes. Afterwards the shards' requests were within 2% of their mean, and the replicas' bytes within 8% of their median.
+- **The limits are missed during the copy.** Searches were refused as `overloaded`, 8.7% of all operations in the worst 10 s. The six old machines were already at their limit on these hosts, as the first column shows, but the copy is what failed them:
+
+  | An old replica, in seconds 125 to 170 | Read from its disk, MB/s | Entries sent, MB/s | Mean time of a read, ms |
+  |---|---|---|---|
+  | Before the growth | 102 to 145 | 16 to 20 | 0.6 to 2.3 |
+  | The four main sources | 615 to 716 | 119 to 132 | 3.3 to 11 |
+
+  So a source read five bytes for each one that it sent, while the receivers were mostly idle. The guess is that each origin's stream reads the whole log, in which six origins are interleaved. Any refill of a wiped disk does the same.
+- **The split and the cleanup are hardly visible.** The latencies during the cleanup equal those after it. It takes over half of the time because it is throttled: its thread had 12% of a core.
+- **The faults cost time, and no answer.** A new replica was killed for 15 s during its copy, and a region was cut off with its clients for 60 s during that of its second one. The command waited, and finished after 407 s without help. 1.7% of the operations failed or took over a second.
+  The partition did not meet the two seconds between the proposal and the detach.
