@@ -52,7 +52,7 @@ The limit counts only the CPU for applying the entries. Half of the new replicas
   | Before the growth | 102 to 145 | 16 to 20 | 0.6 to 2.3 |
   | The four main sources | 615 to 716 | 119 to 132 | 3.3 to 11 |
 
-  So a source read five bytes for each one that it sent, while the receivers were mostly idle. The guess is that each origin's stream reads the whole log, in which six origins are interleaved. Any refill of a wiped disk does the same.
+  So a source read five bytes for each one that it sent, while the receivers were mostly idle. The guess is that each origin's stream reads the whole log, in which six origins are interleaved. Any refill of a wiped disk did the same. Commit aaddc941 reads the log about once for each receiver, and has not run on these machines.
 - **The split and the cleanup are hardly visible.** The latencies during the cleanup equal those after it. It takes over half of the time because it is throttled: its thread had 12% of a core.
 - **The faults cost time, and no answer.** A new replica was killed for 15 s during its copy, and a region was cut off with its clients for 60 s during that of its second one. The command waited, and finished after 407 s without help. 1.7% of the operations failed or took over a second.
   The partition did not meet the two seconds between the proposal and the detach.

@@ -84,3 +84,53 @@ The framed protocol, a cheaper read path, new commit pacing and striped links ha
 3. **How long does a growth from six machines to twelve take under load, and what do callers notice?** The copy, the split and the cleanup compete for each machine's own disk and 1,317 MiB, and one run has a real partition.
    On one machine, a cluster that 0.4.0 had created grew in 21 s with 60,000 memories, through a kill and a paused region, and all 17,702 verified answers were right.
 4. **What does a generator cost at the 21,000 operations a second that each of forty must send?** Its cost is wake-ups and packets, which loopback hides.
+
+## The second run
+
+The build was 31220272 with LTO, on other machines with nine generators. Their hosts took 14 to 19% of the time, and about 40% of two replicas', which were the two members of one shard in one region. So these figures compare only with each other.
+Each column is one run, and all 1.2 million verified answers were right. [The growth](growth-under-load.md) ran on further machines at the same time.
+
+| At 85,000 a second, seconds 80 to 170 | Framed, direct | `poll_interval_us = 0` | HTTP/2 and JSON | Half forwarded | 0.4.0, one group |
+|---|---:|---:|---:|---:|---:|
+| **CPU per operation, µs** (the limit is 80) | **223** | **223** | **261** | **260** | **379** |
+| Request threads | 140 | 144 | 180 | 178 | 232 |
+| Search p50 / p99 at the callers, ms | 7.2 / 74 | 3.9 / 71 | 5.8 / 81 | 13 / 403 | 8.2 / 239 |
+| Write p50 / p99 at the callers, ms | 34 / 273 | 27 / 185 | 31 / 220 | 42 / 1,000 | 33 / 677 |
+| Failed or over 1 s, % | 0.036 | 0.005 | 0.033 | 0.51 | 0.20 |
+| Steal, % | 18 | 15 | 14 | 19 | 18 |
+
+| The framed run | Seconds 190 to 300 | 320 to 620 | 130,000 | 170,000 | 210,000 | 255,000 | 300,000 | 85,000 again |
+|---|---|---|---|---|---|---|---|---|
+| Failed or over 1 s, % | 0.001 | 0.005 | 0.09 | 0.41 | 11 | 37 | 46 | 0.001 |
+| CPU per operation, µs | 242; 420 with 0.4.0 | **255** | 277 | 250 | 278 | 329 | 328 | 339 |
+| Search / write p99, ms | 50 / 193 | 60 / 220 | 193 / 545 | 459 / 621 | Failures | Failures | Failures | 74 / 177 |
+| Device reads per search | 1.3 | 1.4 | 1.8 | 2.1 | 3.0 | 4.0 | 4.3 | 2.8 |
+
+In seconds 320 to 620, the machines spent 23% computing, 12% on the network and other processes, 2% on the disk, 17% stolen and 46% idle. Of the 255 µs, the request threads took 152, compaction and merges 46, commit and peers 38, and the rest 19.
+
+| Phase | Half / 90% / last, s | Limit, s | The five parts until 90% | The last one | Failed or over 1 s |
+|---|---|---:|---|---|---:|
+| Load | 28 / 42 / 42 | 2.8 | 17 / 9 / 4 / 14 / 57 | 28% steal | |
+| After a kill of 15 s | 2 | 0.2 | 23 / 9 / 4 / 6 / 58 | | Under 0.001% until the pause |
+| After a pause of 15 s | 9 | 0.4 | 11 / 6 / 1 / 17 / 64 | Its source was overloaded. | 0.20% |
+| After a region was cut off for 60 s | 9 / 10 / 10 | 0.8 | 40 / 16 / 6 / 7 / 31 | 13% steal | 0.025% |
+
+- **The cost is 58% of release 0.4.0's on the same machines, against 67% in the first run, and three times the limit.** The framed protocol gives 38 µs by itself. What stands in the way of 160 µs is still the request threads, and then compaction, which doubles as tombstones accumulate.
+  The same build took 177 µs on the growth's machines with 600,000 memories, which fit in RAM, in a run of 40 s.
+- **The pacing of polls gained nothing here.** The mean event loop has 890 requests a second, which is below its threshold. The lower p50 without it may be the pacing of the busiest loops, or the lower steal.
+- **A forwarded request costs about 75 µs more,** and it needs two machines that are not stalled, which multiplied the p99 by five.
+- **The stripes lifted the heal's limit,** to between 90,000 and 160,000 entries a second. Three of its ten seconds passed before the links were up and sending. The replay of 4.5 million entries in each shard would take 30 to 50 s at those rates.
+- **The pause failed operations because its neighbor had no capacity to spare.** That replica lost half of its time to its host, served the whole region, and was also the source of the catch-up, which reached only 35,000 entries a second. Nearly all failures came after the paused replica had resumed.
+
+### The generator
+
+| At 20,000 operations a second on an 8-core machine, µs per operation | The process | With its machine's networking |
+|---|---:|---:|
+| Six threads | 92 | 133 |
+| Three threads | 76 | 121 |
+| Three threads that sleep 500 µs between rounds | 59 | 100 |
+
+At 9,400 a second and with six threads, it took 126 / 212 µs with the framed protocol and 150 / 248 with HTTP/2. So its cost falls with the load of a thread: an idle one wakes twice for each operation, with cold caches.
+The sleep adds 0.6 ms to the median start delay and about as much to the answer, so it is off by default. On one machine, a tenth of the generator's samples were one cache miss in mimalloc's free list, and jemalloc saved 3 to 6% in two pairs of runs.
+
+The first summary also showed the TCP segments of each machine, 55,000 a second. Most were the virtual network's own, and a replica sent about one packet for each request, so that figure was removed.

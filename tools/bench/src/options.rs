@@ -43,7 +43,9 @@ pub struct CommonOptions {
     #[arg(long = "threads", value_name = "COUNT")]
     thread_count: Option<NonZero<usize>>,
     /// How long an idle thread sleeps before it sends and receives again. Each latency includes
-    /// about this much
+    /// about twice this much
+    // 500 saves a fifth of the CPU. It is off because it inflates the latencies; use it when
+    // generators are scarce (journal/two-shards-on-twelve-machines.md).
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
     pub batch_interval_us: u16,
     /// Print each result as one line of JSON
