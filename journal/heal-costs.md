@@ -73,7 +73,8 @@ The "uncounted" memory of the twelve machines, 208 MiB at the peak and 395 under
 So the cache kept over 80% through the heal, and not through the overload. Of the 267 MiB that it lost by then, about 75 went to the tombstones of ten more minutes.
 
 Two local replicas with 680 MiB and a budget of 610 held 600,000 memories, and were offered 6,000 and then 80,000 operations a second. jemalloc's statistics came from `_RJEM_MALLOC_CONF=stats_interval:2000000000`.
-**The largest part was the threads' caches, and not fragmentation as guessed.** Allocations above 8 KiB were under 1% of all, but over half of those caches. `tcache_max:8192` excludes them. Its CPU cost was not measured.
+**The largest part was the threads' caches, and not fragmentation as guessed.** Allocations above 8 KiB were under 1% of all, but over half of those caches. `tcache_max:8192` excludes them.
+In one pair of profiles at 10,000 operations a second, the allocator's share of the CPU rose from 4.5 to 4.9%. Six pairs of runs were too noisy to confirm that: the operations per core changed by -13 to +21%, with a median of -1%.
 
 | MiB, at 6,000 a second / under overload; one run each | Before | With `tcache_max` |
 |---|---|---|
@@ -90,6 +91,7 @@ In a heal with those limits, the capacity stayed above 358 MiB with either build
 ## What remains
 
 - A receiver that pulls from two sources makes each read its whole log, so a growth should still read about twice what it sends. Shipping is not paced by the source's load. Neither change has run on separate machines.
+- With `memory_budget_mb = 256`, [most heals open no stripes](independent-test-of-frames-and-writes.md). That was not examined.
 - `other` exceeds a tenth of the limit under overload, and briefly after a heal. Its peaks correlate with the merges' CPU (0.45 to 0.65). The buffers of merges and requests have no counter, and were not measured apart.
 - The [W5 failure of seed 8000041](commit-pacing.md#what-remains) is still not diagnosed. The 1,500 seeds from 8,100,000 all passed at c132fc43, in a build without debug assertions.
   Two of them first exceeded the wall-clock timeout at the lowest CPU priority. The simulator's logs are too small to delay a stream, so only unit tests and the runs above cover that.
