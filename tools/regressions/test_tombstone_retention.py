@@ -4,7 +4,7 @@ import asyncio
 import re
 import urllib.request
 
-from tools.regressions.support import ApiClient, run_cli, run_cluster
+from tools.regressions.support import ApiClient, kill_replicas, run_cli, run_cluster
 
 TUNING = {
     "history_retention_seconds": 1,
@@ -143,3 +143,31 @@ async def test_a_recent_backup_restores_and_an_old_one_needs_a_new_cluster(tmp_p
         (directory := tmp_path / backup.stem).mkdir()
         async with run_cluster(directory, replicas_per_region=2, backup=backup) as cluster:
             assert sorted(await ApiClient(cluster).list_ids(cluster.replicas[1])) == expected_ids
+
+
+async def test_a_cluster_without_a_current_disk_is_restored_from_a_stale_backup(tmp_path):
+    backup = tmp_path / "stale.backup"
+    async with run_cluster(tmp_path, tuning=TUNING) as cluster:
+        client, first = ApiClient(cluster), cluster.replicas[0]
+        await client.put_memory(first, DELETED_ID, "tea")
+        await delete_until_dropped(cluster)
+        await client.put_memory(first, "kept", "coffee")
+        await cluster.wait_until_replicated()
+        await kill_replicas(cluster.replicas)
+        for replica in cluster.replicas:
+            # A log without this marker has the clean time zero, which is below its own horizon.
+            for marker in list(replica.data_directory.rglob("*.clean")):
+                marker.unlink()
+            replica.start()
+        for replica in cluster.replicas:
+            await wait_until_obsolete(cluster, replica)
+        await cluster.run_until_success(first, "backup", "create", backup, "--allow-stale")
+
+    (directory := tmp_path / "restored").mkdir()
+    async with run_cluster(directory, backup=backup, tuning=TUNING) as cluster:
+        client = ApiClient(cluster)
+        # A drop needs a later horizon, which no obsolete disk would accept.
+        await client.put_memory(cluster.replicas[0], DELETED_ID, "water")
+        await delete_until_dropped(cluster)
+        for replica in cluster.replicas:
+            assert await client.list_ids(replica) == ["kept"]

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use recallstore_model::ErrorCode::NotFound;
 use recallstore_model::ImportOutcome::{self, Created, Deleted};
-use recallstore_model::{Entry, OperationKind};
-use recallstore_replica::{Directory, Readiness, Settings, Worker};
+use recallstore_model::{Entry, OperationKind, Token};
+use recallstore_replica::{Directory, ExecutionMode, Readiness, Settings, Trace, Worker};
 use recallstore_simulator::{Crash, Image, Parameters, Simulation, get_count};
 
 use crate::compaction::delete_memory;
@@ -52,6 +52,22 @@ fn send_checked_get(cluster: &mut Simulation, node: usize, id: &str) {
     cluster.run_for(Duration::from_secs(1));
 }
 
+fn run_until_event(cluster: &mut Simulation, message: &str) {
+    let previous_count = get_count(message);
+    for _ in 0..(10 * RETENTION).as_millis() {
+        cluster.run_for(Duration::from_millis(1));
+        if get_count(message) > previous_count {
+            return;
+        }
+    }
+    panic!("no replica logged {message:?} within {:?}", 10 * RETENTION);
+}
+
+fn read_trace(cluster: &Simulation, node: usize, id: &str) -> Option<Trace> {
+    let read_path = cluster.get_replica(node).read_path();
+    read_path.trace_memory("user", id, &Token::default(), ExecutionMode::Blocking).unwrap().value
+}
+
 fn get_readiness(cluster: &Simulation, node: usize) -> Readiness {
     cluster.get_replica(node).get_status().readiness
 }
@@ -90,6 +106,22 @@ fn an_import_stays_live_on_a_replica_that_still_stores_the_tombstone() {
     send_checked_get(&mut cluster, 2, "drink");
     assert!(cluster.get_text(2, "drink").unwrap().ends_with("coffee"));
     cluster.check_recovery();
+}
+
+#[test]
+fn a_delete_that_the_writer_has_dropped_is_not_reported_as_lost() {
+    let mut cluster = start_with_horizon(&[2, 1]);
+    delete_memory(&mut cluster, 1, "drink");
+    // No checkpoint passes the delete until every member has purged the put.
+    cluster.run_for(2 * RETENTION);
+    cluster.starve_worker(2, Worker::Compact, 10 * RETENTION);
+    cluster.run_for(6 * RETENTION);
+    assert!(read_trace(&cluster, 0, "drink").is_none());
+    cluster.put_memory(0, "drink", "coffee").unwrap();
+    cluster.run_for(Duration::from_millis(500));
+    let trace = read_trace(&cluster, 2, "drink").unwrap();
+    assert!(trace.history.iter().any(|each| each.as_entry().operation() == OperationKind::Delete));
+    assert_eq!(trace.conflicts, []);
 }
 
 #[test]
@@ -179,11 +211,8 @@ fn old_rows_and_an_old_index_revive_nothing() {
 #[test]
 fn a_write_that_loses_to_an_import_with_a_later_horizon_is_reported() {
     let mut cluster = start_with_horizon(&[2, 2]);
-    let count = get_count("logging a checkpoint");
     // The record takes 30 ms to reach the other region.
-    while get_count("logging a checkpoint") == count {
-        cluster.run_for(Duration::from_millis(1));
-    }
+    run_until_event(&mut cluster, "logging a checkpoint");
     cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
     cluster.run_for(RETENTION);
     assert_eq!(import_memory(&mut cluster, 0, "food", "rice"), Created);
@@ -195,4 +224,31 @@ fn a_write_that_loses_to_an_import_with_a_later_horizon_is_reported() {
     let conflicts = cluster.list_conflicts(0);
     let is_update = |entry: Entry<'_>| entry.operation() == OperationKind::Update;
     assert!(conflicts.iter().any(|each| is_update(each.lost.as_entry())), "{conflicts:?}");
+}
+
+/// A known issue: a disk that has stored an announced horizon still lowers its clean time below it.
+#[test]
+#[should_panic(expected = "violation E5: a current disk is obsolete")]
+fn an_old_disk_that_links_during_a_checkpoint_makes_no_current_disk_obsolete() {
+    // Only the first checkpoints whose horizon passes the snapshot's clean time have this effect.
+    for skipped_checkpoint_count in 0..8 {
+        let mut cluster = start_with_horizon(&[1, 2]);
+        let first_snapshot = cluster.copy_disk(2);
+        cluster.run_for(RETENTION * 3 / 4);
+        restart_from_image(&mut cluster, 2, &first_snapshot, &Directory::ALL);
+        run_until_event(&mut cluster, "lowering the clean time to that of a peer");
+        cluster.run_for(Duration::from_millis(200));
+        // This snapshot has the old clean time, and the `max_time` of the current disks.
+        let second_snapshot = cluster.copy_disk(2);
+        for _ in 0..=skipped_checkpoint_count {
+            run_until_event(&mut cluster, "logging a checkpoint");
+        }
+        // The record takes 30 ms to reach the other region.
+        cluster.partition_nodes(&[0], RETENTION / 4);
+        restart_from_image(&mut cluster, 2, &second_snapshot, &Directory::ALL);
+        cluster.run_for(RETENTION);
+        let is_obsolete =
+            |node| matches!(get_readiness(&cluster, node), Readiness::Obsolete { .. });
+        assert!(!is_obsolete(0) && !is_obsolete(1), "violation E5: a current disk is obsolete");
+    }
 }
