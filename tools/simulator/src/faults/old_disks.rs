@@ -51,6 +51,12 @@ impl Simulation {
             && self.list_nodes().any(|other| other != node && self.nodes[other].may_be_obsolete)
     }
 
+    /// Whether an old log on `node` could lose a replicated write even if it stores that write. An
+    /// obsolete disk supplies nothing, so it is equivalent to an empty one.
+    pub(super) fn may_lose_last_copy_as_obsolete(&self, node: usize) -> bool {
+        self.is_fault_phase && self.parameters.drops_tombstones && self.holds_last_copy(node)
+    }
+
     /// Wipes `node`, and rolls other disks back while it copies them.
     pub(super) fn roll_back_during_resync(&mut self, node: usize, duration: Duration) {
         self.crash_and_restart(node);
@@ -91,7 +97,9 @@ impl Simulation {
                 if !self.is_fault_phase
                     && self.nodes[node].disk.lock().image.iter_files().next().is_some()
                 {
+                    let original = self.nodes[node].disk.lock().image.clone();
                     self.replace_disk(node);
+                    self.record_destroyed_data(node, &original);
                 }
             } else if status.readiness == Readiness::Ready && unlinked_count <= obsolete_count
                 || !self.is_fault_phase && !is_obsolete(&status)
