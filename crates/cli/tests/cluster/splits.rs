@@ -143,6 +143,12 @@ fn one_boundary_holds_after_competing_requests_and_a_crash_of_their_replica() {
         "precondition_failed",
         boundary,
     );
+    let repeat_split = |upper_members: &[&str]| {
+        let body = json!({"id": "s", "upper_members": upper_members});
+        cluster["r1-4"].send_json("POST /v1/shards/s/split", &body)
+    };
+    assert_error(&repeat_split(&["r1-3", "r1-4"]), 412, "precondition_failed", "r1-2,r1-4");
+    assert_eq!(repeat_split(&["r1-4", "r1-2"]).expect_ok(), plan);
     for replica in cluster.replicas() {
         assert_eq!(start_split(replica, "s", Some(boundary)), plan);
         let is_upper = replica.get_status()["shard_id"] == "s1";

@@ -1,9 +1,11 @@
 //! Proposes splits, and executes the steps that the protocol allows (journal/shard-split.md).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use itertools::Itertools;
 use parking_lot::Mutex;
 use recallstore_model::{
     DateTime, ErrorCode, Shard, ShardId, SplitPlan, SplitRecord, SplitRequest, StoreError,
@@ -233,11 +235,16 @@ fn check_repeat<'a>(
     record: &'a SplitRecord,
     request: &SplitRequest,
 ) -> Result<&'a SplitRecord, StoreError> {
-    let SplitPlan { parent, boundary, .. } = &record.plan;
-    if request.boundary.as_ref().is_none_or(|requested| requested == boundary) {
+    let SplitPlan { parent, boundary, upper_members, .. } = &record.plan;
+    let requested_members = request.upper_members.clone().map(BTreeSet::from_iter);
+    let difference = if request.boundary.as_ref().is_some_and(|requested| requested != boundary) {
+        format!("boundary {boundary:?}")
+    } else if requested_members.is_some_and(|requested| requested != *upper_members) {
+        format!("upper_members {}", upper_members.iter().join(","))
+    } else {
         return Ok(record);
-    }
-    let message = format!("shard {} already has a split with boundary {boundary:?}", parent.id);
+    };
+    let message = format!("shard {} already has a split with {difference}", parent.id);
     Err(StoreError::new(ErrorCode::PreconditionFailed, message))
 }
 
