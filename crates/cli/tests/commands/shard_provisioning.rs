@@ -112,8 +112,10 @@ fn a_replica_does_not_start_with_a_map_that_contradicts_its_configuration() {
     let mut config = replica.read_config();
     config["shard"] = other.read_config()["shard"].clone();
     expect_refusal(&config_path, config.to_string(), "has r1-1 in s0");
+    config.remove("shard");
+    expect_refusal(&config_path, config.to_string(), "[shard] is s [");
     // A child of the mapped shard is valid, but this one exceeds its range.
-    config["shard"] = replica.read_config()["shard"].clone();
+    let mut config = replica.read_config();
     (config["shard"]["id"], config["shard"]["end"]) = ("s00".into(), "n".into());
     expect_refusal(&config_path, config.to_string(), "[shard] is s00 [");
 }

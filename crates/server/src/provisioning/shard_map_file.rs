@@ -4,6 +4,7 @@
 //! other shards. A cluster with one shard has no such file.
 
 use std::collections::BTreeMap;
+use std::fs;
 
 use anyhow::{Context, Result, bail, ensure};
 use recallstore_model::{Member, ReplicaName, Shard, ShardId, ShardMap, ShardRange, ShardRecord};
@@ -71,6 +72,29 @@ pub fn read_shard_map(config: &ServerConfig) -> Result<ShardMap> {
         );
     }
     Ok(map)
+}
+
+/// Fails if a replica with an empty disk could start a shard that `map` has split.
+///
+/// A member of another child would tell the replica its shard. If it knows none, the members of its
+/// own child could take their empty disks for a new cluster, and become ready as the parent.
+pub(crate) fn check_empty_disk_shard(config: &ServerConfig, map: &ShardMap) -> Result<()> {
+    let Some((record, _)) = map.find_member(config.name) else { return Ok(()) };
+    let is_in_own_child = |member: &Member| {
+        map.find_member(member.name).is_some_and(|(other, _)| other.id == record.id)
+    };
+    let (shard, log_files) = (config.get_shard(), fs::read_dir(config.data_directory.join("log")));
+    ensure!(
+        !shard.id.is_ancestor_of(record.id)
+            || log_files.is_ok_and(|mut files| files.next().is_some())
+            || !read_configured_members(config).iter().all(is_in_own_child),
+        "[shard] is {shard} and the data directory is empty, but {} has {} in {}; set [shard] to \
+         that shard",
+        config.shard_map_file.display(),
+        config.name,
+        record.to_shard()
+    );
+    Ok(())
 }
 
 /// Merges `records`, the descendants of a split shard, into the file of `config`, unless its
