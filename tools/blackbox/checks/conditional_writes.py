@@ -12,6 +12,9 @@ from tools.blackbox.recording import Outcome
 
 RECONNECT_S = 2.5
 """How long after the end of a fault its links may still be closed."""
+MIN_SILENCE_S = 1.0
+"""A shorter fault hides no write. A member counts for 2 s from its last message, and the other
+second allows for the heartbeat interval before the fault and the reconnection after it."""
 
 
 class Outage(NamedTuple):
@@ -24,6 +27,9 @@ class Outage(NamedTuple):
     is_stopped: bool
     """Whether `replica` had no process, and so could acknowledge nothing."""
 
+    def shares_link(self, other: "Outage") -> bool:
+        return len({self.replica, self.peer, other.replica, other.peer} - {None}) <= 2
+
 
 def list_outages(history: ClusterHistory) -> list[Outage]:
     outages, open_outages = [], dict[tuple[str, str | None], Outage]()
@@ -35,6 +41,27 @@ def list_outages(history: ClusterHistory) -> list[Outage]:
             elif ended := open_outages.pop((replica, peer), None):
                 outages.append(ended._replace(end=event["time"] + RECONNECT_S))
     return [*outages, *open_outages.values()]
+
+
+def exclude_reconnections(outages: list[Outage]) -> list[Outage]:
+    """Removes the first `MIN_SILENCE_S` of each cut or pause, during which C7 must hold.
+
+    An outage continues the silence of an earlier one whose link may still be closed.
+    """
+    silence_starts, remaining = dict[Outage, float](), []
+    for outage in sorted(outages, key=lambda each: each.start):
+        earlier_starts = [
+            start
+            for earlier, start in silence_starts.items()
+            if earlier.end >= outage.start and earlier.shares_link(outage)
+        ]
+        silence_starts[outage] = min([outage.start, *earlier_starts])
+        start = max(outage.start, silence_starts[outage] + MIN_SILENCE_S)
+        if outage.is_stopped:
+            remaining.append(outage)
+        elif start <= outage.end - RECONNECT_S:
+            remaining.append(outage._replace(start=start))
+    return remaining
 
 
 def is_hidden_from(outages: list[Outage], write: Attempt, rival: Attempt) -> bool:
@@ -71,7 +98,7 @@ def check_single_winners(history: TenantHistory) -> Iterator[str]:
         etag = attempt.fields.get("if_match") or "*"
         if attempt.commit and etag != "*" and attempt.fields["key"] in winner_keys:
             commits[etag].append(attempt)
-    outages = list_outages(history.cluster)
+    outages = exclude_reconnections(list_outages(history.cluster))
     for etag, attempts in commits.items():
         for first, second in itertools.combinations(attempts, 2):
             if first.fields["key"] == second.fields["key"]:

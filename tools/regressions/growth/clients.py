@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 import random
 import time
 from collections import Counter
@@ -118,10 +119,12 @@ class Session(Client):
         keys = [key for key, versions in history.versions.items() if versions[-1].text]
         return [key for key in keys if key not in history.unresolved_keys]
 
-    def is_expired(self, response: Response) -> bool:
-        """Whether a repeat is refused in a run whose retention is too short for T1."""
+    def is_expired(self, response: Response, idempotency_key: str) -> bool:
+        """Whether a repeat is refused whose key is older than the run's history retention (T1)."""
+        retention_s = self.cluster.tuning.get("history_retention_seconds", math.inf)
+        age_s = (self.version_time - int(idempotency_key.split(".")[1])) / 1e9
         is_refused = response.get_error_code() in ("invalid_timestamp", "precondition_failed")
-        return is_refused and "history_retention_seconds" in self.cluster.tuning
+        return is_refused and bool(age_s >= retention_s)
 
     async def write_memory(self, key: MemoryKey, operation: Json) -> None:
         path = f"/v1/assistants/-/batch?assistant={key[0]}"
@@ -131,7 +134,7 @@ class Session(Client):
             headers = self.get_token_header() | {"Idempotency-Key": idempotency_key}
             *earlier, response = await self.send_until_final(path, body, headers)
             has_unknown_attempt = any(each.status in UNKNOWN_STATUSES for each in earlier)
-            if has_unknown_attempt and self.is_expired(response):
+            if has_unknown_attempt and self.is_expired(response, idempotency_key):
                 self.counts["unresolved write"] += 1
                 return self.history.unresolved_keys.add(key)
             if response.get_error_code() != "invalid_timestamp" or has_unknown_attempt:
@@ -168,7 +171,7 @@ class Session(Client):
         headers = self.get_token_header() | {"Idempotency-Key": idempotency_key}
         response = (await self.send_until_final(path, body, headers))[-1]
         lacks_attempt = response.get_error_code() == "invalid_timestamp" and not is_converged
-        if lacks_attempt or self.is_expired(response):
+        if lacks_attempt or self.is_expired(response, idempotency_key):
             return
         receipt = response.body.get("receipts", [{}])[0]
         names = ["etag"] if version.has_unknown_attempt else ["etag", "origin", "sequence"]

@@ -51,6 +51,16 @@ def accept_one_etag_again_after_a_crash(history):
     add_rival_updates(history, (("r1-1", None), "stopped"))
 
 
+@detected_by(conditional_writes.check_single_winners)
+def accept_one_etag_twice_after_a_connection_reset(history):
+    links = [("r1-1", "r2-1"), ("r2-1", "added")]
+    add_rival_updates(history)
+    start = history.requests["text"]["start"]
+    for state, time in (("cut", start - 0.1), ("reachable", start)):
+        history.add_control("reachability", links=links, state=state)
+        history.get_last_control("reachability")["time"] = time
+
+
 def add_merging_update(history):
     """Two regions update different fields of "a", and an erasure then stores the result."""
     base = history.commits["second patch"][0]
