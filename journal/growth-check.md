@@ -23,7 +23,7 @@ All runs were on one machine with a load average of 120 to 330, so they say noth
 | Repeated, concurrent and contradicting `cluster grow` and `shard split`; an abandoned growth | Clear errors. `--upper` of a repeat is ignored even if it differs. |
 | A member that dies for good in each phase, is removed and returns; new disks for a whole child in `activated` | The runbook works, and the removed member stops. |
 | The Python client, direct and forwarded, with adds, patches, deletes by filter and erases, with and without faults | No error and no wrong answer |
-| Three clients per counter that increment with ETags, through two growths without faults | No increment was lost. With 12 members on the loaded machine, many attempts reached the lock's timeout of 4 s, and about 30 of 300 calls ended as unknown. After the change that keeps one winner across a connection reset, and at a lower load, 3 of 800 did. No replica logged an unknown outcome for those, and their cause was not found. |
+| Three clients per counter that increment with ETags, through two growths without faults | No increment was lost. With 12 members on the loaded machine, many attempts reached the lock's timeout of 4 s, and about 30 of 300 calls ended as unknown. After the change that keeps one winner across a connection reset, and at a lower load, 3 of 800 did. No replica logged an unknown outcome for those, and their cause was not found. A later test found [a probable one](bugs/lock-refusal-after-the-socket-timeout.md). |
 
 After the three fixes, six more runs of 24 replicas had no violation, two of them with a retention of 4 s.
 

@@ -351,6 +351,15 @@ def test_write_is_refused_if_the_server_time_cannot_be_fetched():
         simulation.run_write([])
 
 
+def test_first_attempt_outlasts_the_lock_timeout_of_a_replica():
+    """Otherwise the refusal after that timeout would arrive too late, and be an unknown outcome."""
+    source = Path(__file__).parents[3] / "crates/server/src/http/conditional_writes.rs"
+    match = re.search(r"LOCK_TIMEOUT: Duration = Duration::from_secs\((\d+)\)", source.read_text())
+    simulation = Simulation()
+    simulation.run_write(["timeout", "ok"])
+    assert simulation.time >= int(match[1]) + 1
+
+
 def test_failed_replica_is_avoided_and_later_probed():
     simulation = Simulation()
     simulation.run_write(["timeout", "ok"])

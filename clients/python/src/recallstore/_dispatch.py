@@ -34,7 +34,8 @@ from recallstore._steps import Attempt, NoResponse, Response, Steps, Wait
 from recallstore._token import get_shard_id, select_parts, select_shard_parts
 from recallstore._unresolved import UnresolvedWrites
 
-INITIAL_SOCKET_TIMEOUT_S = 4.0
+# It exceeds the 4 s after which a replica refuses a write with an ETag that has not got its lock.
+INITIAL_SOCKET_TIMEOUT_S = 5.0
 INITIAL_BACKOFF_S = 0.02
 MAX_BACKOFF_S = 1.0
 # How often a request that has no budget for a hedge checks its replica again.
