@@ -77,3 +77,22 @@ Another model, which wrote none of these changes, read every changed or deleted 
 `recallstore import` stored a line of `row_to_json` with doubled backslashes, and a record of mem0, with a warning. Refusing every such line would refuse the export of the text `C:\new`.
 But an export always has an id and both times with the suffix `Z`, while PostgreSQL writes an offset as digits. So every other ambiguous line is now refused, and `--escapes` or `--allow-mem0-records` imports it.
 The cost is that a file from a user's own script can need one of those options. An export that has itself passed through `COPY` equals another export byte for byte, and is a known issue.
+
+# The last changes before 0.5.0
+
+A third model read these changes, none of which it had written.
+
+| Change | Verdict | Evidence, and what it misses |
+|---|---|---|
+| `count_read_bytes` excludes the scrub thread. | As strict | With a planted bug that empties one assistant's view on each search, the test counted 189 times the size of a view, against a limit of 5, and failed. It passes without the bug. No request runs on that thread. |
+| The import tests expect refusals instead of warnings. | Stricter | Each refused case must name its cause and store nothing. The export of `C:\new` must still import unchanged, and each named option must work. No test requires a warning for mem0 any more: a record in the export form, or with a `hash` that has not 32 characters, is stored silently. |
+| The growth check excuses 412 and `invalid_timestamp` for a repeat with a short retention. | Too weak, and narrowed | It did so whenever the run set `history_retention_seconds`, whatever the value and the key's age. The key must now be older than that retention. A run with 1 s passed, but excluded 133 memories beside 2,372 clean writes, so only runs with the default retention check T1 well. |
+| The black-box check with `--tombstone-retention` | Weaker than E5, by reading | A trace may lack a delete once the retention has passed since its write, although E5 also needs every member to have held it that long. So an early drop in a partition shows only if it revives a memory. The allowance of one gap a second is not matched to the logged checkpoints. The rolling restart before the final comparison hides a difference that exists only in RAM, and `clocks_ahead` is skipped. |
+
+## Gaps of the previous section that are closed or narrowed
+
+| Gap | Now |
+|---|---|
+| `check_single_winners` | The first second of a cut or pause excuses nothing, and so a shorter one excuses nothing at all. A planted reset tests that. The other second of the promised 2 s allows for the heartbeat interval and the reconnection. A fault that starts while its link may still be closed continues the earlier one. A run with the 20 faults that need no loop device, and one with five kinds on two tenants, passed with 1 and 5 excused pairs. The 2.5 s after a longer fault remain, and so does the gap for batches. |
+| `shard_provisioning` | It requires the refusal again. No file says whether the parent ever existed, so the start tests the condition of the fault: an empty disk, a map that has split `[shard]`, and no configured member outside the replica's own child. Old files that name a member of another child still start, and so does a disk with data. |
+| T1 | It names both refusals. |
