@@ -24,6 +24,8 @@ const MAX_STEP_DURATION: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub struct Tombstones {
     checkpoints: Vec<(EntryId, CheckpointRecord)>,
+    /// For each of `checkpoints`, the number of nodes that existed when it was written.
+    node_counts: Vec<usize>,
     /// The deletes that a replica has removed although no later delete superseded them.
     dropped: BTreeSet<EntryId>,
 }
@@ -36,6 +38,14 @@ impl Tombstones {
     /// Whether a replica may treat the id of `memory` as never written.
     pub fn may_be_forgotten(&self, memory: &Memory<'_>) -> bool {
         self.is_dropped(memory.winner)
+    }
+
+    /// Whether `held` has a checkpoint from before `node` was created, and lacks an entry of its cut.
+    pub fn lacks_earlier_cut(&self, node: usize, held: &VersionVector) -> bool {
+        let is_held = |id: &EntryId| held.contains(id.0, id.1);
+        self.checkpoints.iter().zip(&self.node_counts).any(|((id, record), node_count)| {
+            node >= *node_count && is_held(id) && !record.cut_changes.iter().all(is_held)
+        })
     }
 
     /// Yields zero and every logged horizon.
@@ -69,7 +79,9 @@ pub fn record_checkpoints(simulation: &mut Simulation, frame: &Entries) {
     let records = frame
         .iter()
         .filter_map(|entry| Some((get_entry_id(entry), CheckpointRecord::from_entry(entry)?)));
-    simulation.observations.tombstones.checkpoints.extend(records);
+    let tombstones = &mut simulation.observations.tombstones;
+    tombstones.checkpoints.extend(records);
+    tombstones.node_counts.resize(tombstones.checkpoints.len(), simulation.nodes.len());
 }
 
 /// Returns whether `node` may remove `record` as a dropped delete, and records that drop.
