@@ -108,5 +108,5 @@ Two other failures were errors of the simulator: an endless chain of faults at a
 After the last fix, one of about 4,800 seeds failed. It counted damage after a torn write on a full disk, which is a [known issue](../docs/known-issues.md) without splits too.
 
 Seeds from 1,016,000,000 on also drop tombstones. 11 of the first 4,200 failed. In two, one old disk made every member of a shard obsolete; see [the horizon](tombstone-horizon.md).
-The other nine (R1, R3, C1, C5) ran before later corrections of the horizon and its checkers. Their causes were not all established.
+The other nine (R1, R3, C1, C5) ran before later corrections of the horizon and its checkers. [A later search](split-and-horizon-seeds.md) reproduced and explained each kind.
 After those corrections, none of 3,000 further seeds failed.

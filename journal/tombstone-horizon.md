@@ -64,7 +64,7 @@ Checker E5 requires that no usable disk, archived ones included, stores a versio
 
 Of 5,500 new seeds (3,000 plain, 1,500 with member changes and 1,000 with splits), 22 failed, and none showed a revived memory. Most were errors of the checkers, which are fixed.
 In one, a current disk became obsolete through an old one, which is a [known issue](../docs/known-issues.md#lost-or-revived-data-after-several-faults).
-After the fixes, 4 of 7,500 further seeds of the three kinds failed, again without a revival. One is a false conflict report (C5), which is a known issue too. These failures, some of them from an unfinished run, have no confirmed cause:
+After the fixes, 4 of 7,500 further seeds of the three kinds failed, again without a revival. One is a false conflict report (C5). These failures, some of them from an unfinished run, had no confirmed cause until [a later search](split-and-horizon-seeds.md) explained some:
 
 | Message | Circumstances |
 |---|---|

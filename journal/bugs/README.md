@@ -57,6 +57,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [Python 3.13 refused the documented CA](documented-ca-without-key-usage.md)
 - [The documented import line made its memory unsearchable](documented-import-was-unsearchable.md)
 - [Drains on both sides of a partition split the cluster](drains-split-cluster.md)
+- [A dropped delete was reported as lost to a later put](dropped-delete-reported-as-lost.md)
 - [Replication stopped after a firewall dropped idle connections](dropped-idle-connections.md)
 - [A delete by filter or an export missed writes early in a partition](early-partition-is-unreported.md)
 - [Keywords missed some emoji, and confused others](emoji-and-punctuation-terms.md)
