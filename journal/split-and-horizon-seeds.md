@@ -1,0 +1,78 @@
+# The unexplained seeds with splits and dropped tombstones
+
+[The horizon](tombstone-horizon.md#verification) and [the split](shard-split.md#results) each left failed seeds without a cause, and had not recorded their numbers.
+So new seeds ran on the current code, and the split's range ran again on its old commit. No explained failure was a revived deleted memory, another shard's data, or a write that was lost while a usable copy existed.
+One repair restored a version that was too old, and one failure has no cause yet.
+
+## Runs
+
+| Commit | First seed | Seeds | Failures |
+|---|---:|---:|---|
+| 46162453 (old) | 1,016,100,000 | 2,200 | 3 C1, 2 R1, 2 R3, 1 M1 |
+| 458426d0 | 1,016,700,000 | 4,000 | 2 S7 |
+| 458426d0 | 1,000,700,000 | 3,000 | 1 S7, 1 C5 |
+| 458426d0 | 16,700,000 | 3,000 | None |
+| 458426d0 with the fixes of C5 and S7 | 1,008,710,000 | 1,500 | None |
+| 458426d0 with the fixes of C5 and S7 | 1,016,710,000 | 1,200 | 2 P1 |
+| e7cf76b0 | 1,016,720,000 | 5,000 | None |
+| e7cf76b0 | 1,000,720,000 | 2,500 | None |
+| e7cf76b0 | 1,008,720,000 | 2,500 | 1 E3 |
+| 79e60060 | 1,016,730,000 | 4,000 | 1 S7, 1 E1 |
+
+## Causes
+
+| Failure | Seeds | At fault | Evidence |
+|---|---|---|---|
+| C5: a delete and a put "are not concurrent" | 1000700091 | Product | The writer had dropped the tombstone, and the reporter had not. |
+| S7: a reported loss "has a copy" | 1016702069, 1016703842, 1000701877 | Fault model | The simulated operator wiped an obsolete disk that had the last intact copy. The report was right. |
+| R3: a node is not ready, or not running | 1016100240, 1016101782 | Fault model | The simulator refused that wipe, and restarted the obsolete node for 60 s. |
+| P1: a node stores the other child | 1016710200, 1016710527 | Simulated operator | Each node failed at its first start, with the configured shard `s1` and the initial shard `s`. |
+| E3: a new member stops serving | 1008722290 | Checker | It had copied an old disk, and then received a checkpoint from before its addition without that checkpoint's cut. |
+| S7: a repair has another state than the previous one | 1016731666 | Product, open | A put and its update were lost together. Their replica had removed the version before them, and still stored an older one. |
+| E1: a compacted range is "rewritten wrongly" | 1016731955 | Unknown | A repair after read errors in the last copy rewrote a range that covers a delete and an add, in a run that also dropped a corrupt delete. |
+| R1: a log is above its watermark | 1016100687, 1016101018 | Checker, corrected earlier | The one extra entry was a checkpoint, appended just before the check. |
+| C1: a trace lacks its delete | 1016100934, 1016101282, 1016101613 | Checker, corrected earlier | Each run corrupted the last copy of an entry, and a repair then dropped a delete below the horizon. |
+| M1: a drain is not acknowledged | 1016101550 | Product, fixed earlier | One old disk made a whole shard obsolete, because the horizon was applied only after the admission. |
+
+**C5.** A put names what its replica stores, so it cannot name a dropped delete. A report now omits a delete that is below the horizon at the put's timestamp, and in that horizon's cut.
+Every member held such a delete a retention before the put, so this hides no real conflict, and the checker is unchanged. Using the reporter's latest horizon instead would hide the conflict with an old put that returns late.
+The false report remains while the reporter has the put and lacks that checkpoint. The first scenario passed without the fix: a list examines only what the writer's replica may have lacked, and starving the merge worker does not stop a drop.
+`a_delete_that_the_writer_has_dropped_is_not_reported_as_lost` starves the compaction and reads a trace, and fails without the fix.
+
+**S7 and R3.** The fault model promises one usable copy of each replicated write, and an obsolete disk supplies nothing. Two checks overlooked that:
+
+- An old log could replace the disk with the last usable copy, if the old log stored that write too.
+- A fault could destroy the last usable copy as "unacknowledged", if the second copy was on a disk that might be obsolete.
+
+Both faults are now refused, as a wipe in that state always was. A forced wipe also tells S7 what it destroys. No checker accepts more, but these seeds no longer restore a log over a last copy. The seeds without dropped tombstones still do.
+For users the limit is real: a write whose only intact copy is on an obsolete disk is reported as lost, and only a backup of that disk recovers it.
+
+**P1.** The simulator added a member through a coordinator on an old disk, which still served `s`, and gave it the coordinator's configuration for `s1`. `cluster add` takes both from one argument.
+The product refused the addition in one seed, and had not answered it in the other. The simulator now uses the configured shard, and both seeds pass with only that change.
+
+**E3.** The promise lets a new member refuse requests until it holds what its entries depend on, and a checkpoint depends on its cut. The checker knew only the dependencies of compacted ranges.
+It now also accepts a missing cut, but only for a checkpoint that was written before that node existed.
+
+**S7 after two lost versions.** `keep_previous_headers` keeps only the header of the state directly before the winner. If that state is lost too, nothing shows that a removed version lay above the older one.
+`a_repair_of_two_lost_versions_restores_no_older_version` reproduces it without splits or dropped tombstones. The fix to build keeps the header of every dead version above one that stays whole.
+That delays the removal of a hot memory's history, so it needs a measurement of the log's size and of the purge's second scan.
+
+These messages of the horizon's table did not recur, so their causes remain unconfirmed: a compacted range that reuses a sequence (R1), the two of E1, the drain of a member that never linked (M1), and T3.
+The R1 and E1 failures involved lost entries or an obsolete disk, so the gap in the fault model may explain them.
+
+## An old disk that makes current ones obsolete
+
+A disk stores an announced horizon, and still admits a peer with a lower clean time if the peer's `max_time` reaches that horizon. That is meant for a member which lowered its time while the announcement was on its way.
+But a snapshot from just after a lowering looks the same. If it links after the horizon is logged and before that record arrives, the current disk takes its clean time, and is then obsolete.
+`an_old_disk_that_links_during_a_checkpoint_makes_no_current_disk_obsolete` is the expected failure.
+
+`test_a_cluster_without_a_current_disk_is_restored_from_a_stale_backup` checks the recovery on real processes, with one shard. It makes all disks obsolete by deleting their `.clean` markers.
+
+**The fix to build** makes the announcement a promise, as in a two-phase commit:
+
+1. A disk that has stored the horizon with a clean time at or above it never lowers that time below it. It defers the link to such a peer, and calls neither disk obsolete.
+2. The member with the lowest name decides. It logs the horizon, which makes that peer obsolete. Or, if a hello shows a lower clean time before it has submitted the record, it logs a withdrawal, which releases the promises.
+3. `max_time` is then unnecessary.
+
+The cost is that a deferred peer has no link while the deciding member is unreachable, so readiness must count it as cut off. A timeout instead of the withdrawal would only narrow the race.
+Resetting `max_time` at each start would close it, but would make a current member obsolete if it restarts after a lowering that raced with an announcement.
