@@ -17,7 +17,7 @@ One repair restored a version that was too old, and one failure has no cause yet
 | e7cf76b0 | 1,016,720,000 | 5,000 | None |
 | e7cf76b0 | 1,000,720,000 | 2,500 | None |
 | e7cf76b0 | 1,008,720,000 | 2,500 | 1 E3 |
-| 79e60060 | 1,016,730,000 | 4,000 | 1 S7, 1 E1 |
+| e7cf76b0 with the fix of P1 | 1,016,730,000 | 4,000 | 1 S7, 1 E1 |
 
 ## Causes
 
