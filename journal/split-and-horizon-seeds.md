@@ -1,8 +1,8 @@
 # The unexplained seeds with splits and dropped tombstones
 
 [The horizon](tombstone-horizon.md#verification) and [the split](shard-split.md#results) each left failed seeds without a cause, and had not recorded their numbers.
-So new seeds ran on the current code, and the split's range ran again on its old commit. No explained failure was a revived deleted memory, another shard's data, or a write that was lost while a usable copy existed.
-One repair restored a version that was too old, and one failure has no cause yet.
+So new seeds ran on the current code, and the split's range ran again on its old commit. No failure was a revived deleted memory, another shard's data, or a write that was lost while a usable copy existed.
+One repair restored a version that was too old.
 
 ## Runs
 
@@ -29,7 +29,7 @@ One repair restored a version that was too old, and one failure has no cause yet
 | P1: a node stores the other child | 1016710200, 1016710527 | Simulated operator | Each node failed at its first start, with the configured shard `s1` and the initial shard `s`. |
 | E3: a new member stops serving | 1008722290 | Checker | It had copied an old disk, and then received a checkpoint from before its addition without that checkpoint's cut. |
 | S7: a repair has another state than the previous one | 1016731666 | Product, open | A put and its update were lost together. Their replica had removed the version before them, and still stored an older one. |
-| E1: a compacted range is "rewritten wrongly" | 1016731955 | Unknown | A repair after read errors in the last copy rewrote a range that covers a delete and an add, in a run that also dropped a corrupt delete. |
+| E1: a compacted range is "rewritten wrongly" | 1016731955 | Checker, open | The range had the same dependencies as in earlier, accepted rewrites. Its superseding delete had since been declared lost, and no longer counted in the model. |
 | R1: a log is above its watermark | 1016100687, 1016101018 | Checker, corrected earlier | The one extra entry was a checkpoint, appended just before the check. |
 | C1: a trace lacks its delete | 1016100934, 1016101282, 1016101613 | Checker, corrected earlier | Each run corrupted the last copy of an entry, and a repair then dropped a delete below the horizon. |
 | M1: a drain is not acknowledged | 1016101550 | Product, fixed earlier | One old disk made a whole shard obsolete, because the horizon was applied only after the admission. |
@@ -56,6 +56,8 @@ It now also accepts a missing cut, but only for a checkpoint that was written be
 **S7 after two lost versions.** `keep_previous_headers` keeps only the header of the state directly before the winner. If that state is lost too, nothing shows that a removed version lay above the older one.
 `a_repair_of_two_lost_versions_restores_no_older_version` reproduces it without splits or dropped tombstones. The fix to build keeps the header of every dead version above one that stays whole.
 That delays the removal of a hot memory's history, so it needs a measurement of the log's size and of the purge's second scan.
+
+**E1.** The checker should judge a range when it first appears, and afterwards require only that a rewrite keeps its dependencies. That is not built. R1 uses the same test, so this may also be the unexplained R1 below.
 
 These messages of the horizon's table did not recur, so their causes remain unconfirmed: a compacted range that reuses a sequence (R1), the two of E1, the drain of a member that never linked (M1), and T3.
 The R1 and E1 failures involved lost entries or an obsolete disk, so the gap in the fault model may explain them.
