@@ -4,6 +4,7 @@ Each entry records one decision: the problem, the options with their numbers, th
 a tail is a memtable, a bare entry is header-only, a skip is a compacted range, and damage is corruption.
 [The bugs](bugs/README.md) have their own index, and [experiments/](../experiments/README.md) has the code that was not shipped.
 
+- [The busiest assistants and the slowest requests](activity-view.md)
 - [API keys, certificates and connection timeouts](api-keys.md)
 - [Backup and restore](backup.md)
 - [The baseline](baseline.md)
@@ -20,8 +21,9 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Shorter codes and block bounds](code-format.md)
 - [Reading uncached log entries](cold-reads.md)
 - [The log as the only transaction, and runs named after log ranges](commit-and-derived-runs.md)
+- [The interval between commits](commit-pacing.md)
 - [Running the test stages concurrently](concurrent-test-stages.md)
-- [One member compares an assistant's ETags](conditional-writes.md)
+- [A write with an ETag locks its memories on all linked members](conditional-writes.md)
 - [Exact conflict reports](conflict-reports.md)
 - [The cost of finding conflicts](conflict-windows.md)
 - [What the fixes of release 0.4.0 cost together](cost-of-fixes.md)
@@ -30,6 +32,7 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Design review](design-review.md)
 - [Disk use under sustained overwrites](disk-use.md)
 - [One eager second copy, and batches for everything else](eager-second-copy.md)
+- [Embedding plain text in the clients](embedding-endpoints.md)
 - [Searches among equal embeddings](equal-embeddings.md)
 - [Export from one snapshot](export.md)
 - [Latency when a replica fails](failover.md)
@@ -39,9 +42,16 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Filter evaluation](filter-evaluation.md)
 - [The fixed cost of a replica](fixed-cost.md)
 - [Forwarding, and reads of several shards](forwarding.md)
+- [A framed protocol beside HTTP](framed-protocol.md)
+- [An independent check of growth under faults](growth-check.md)
+- [Growth under load](growth-under-load.md)
+- [The reads, the conflict search and the memory of a heal or refill](heal-costs.md)
 - [Memory and slow relays during a heal](heal-memory.md)
+- [An independent test of dropped tombstones and of the ETag lock](horizon-and-lock-test.md)
 - [HTTP server and peer transport](http-and-transport.md)
+- [An import precedes every other write and every erase](import-generations.md)
 - [Import and export](import.md)
+- [An independent test of frames, latches, stripes and row scans](independent-test-of-frames-and-writes.md)
 - [An index backlog must refuse writes, not searches](index-backlog.md)
 - [Index layout](index-layout.md)
 - [Memory at and beyond the input limits](input-limits.md)
@@ -51,25 +61,31 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Compacting the log without moving positions](log-compaction.md)
 - [Corruption of the last copy](lost-entries.md)
 - [Telling a session that its write is lost](lost-writes.md)
+- [The main job after the framed protocol and the new write and read paths](main-job-after-frames.md)
 - [The main job after shards, keyword search and batched replication](main-job-after-shards.md)
 - [Where the main job's CPU goes](main-job-cost.md)
 - [Exact numbers through MCP](mcp-numbers.md)
+- [mem0's locators are spread over 64 assistants](mem0-locators.md)
 - [Membership without consensus](membership.md)
 - [Staying within 320 bytes of RAM per memory](memory-budget.md)
 - [Filters on large metadata](metadata-summaries.md)
 - [Metrics on the request path, and one URL for the whole cluster](monitoring.md)
+- [Imports from other stores, and load balancers](moving-in.md)
 - [One cache, and what it evicts](one-cache.md)
 - [The OpenAPI document](openapi.md)
 - [Overload](overload.md)
 - [Path normalization](path-normalization.md)
 - [The peak on one machine](peak-load.md)
 - [Comparing with PostgreSQL and Redis](peers.md)
+- [Outdated plans wait behind latches](plan-latches.md)
+- [Polling a busy event loop once a millisecond](poll-pacing.md)
 - [Searches by prefix](prefix-scans.md)
 - [Models of the online split and of the tombstone horizon](protocol-models.md)
 - [Mapping three frameworks onto assistants](python-adapters.md)
 - [The Python client's CPU time](python-client-cpu.md)
 - [The Python client](python-client.md)
 - [An independent check of searches, lists, counts and filters](read-path-check.md)
+- [The read path](read-path.md)
 - [One value for readiness](readiness.md)
 - [Rebuild and restart](rebuild-and-restart.md)
 - [A repair that does not wait for compaction](repair-worker.md)
@@ -81,10 +97,15 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Sections in row runs](row-run-sections.md)
 - [An independent test of fixed shards](shard-fault-test.md)
 - [Keys, the map and the time between shards](shard-gossip.md)
+- [Splitting a shard online](shard-split.md)
 - [Rehearsals of the sharded runs](sharded-rehearsals.md)
 - [Bugs found with the simulator](simulator-findings.md)
 - [The deterministic simulator](simulator.md)
+- [Wrong answers that need at most one fault](single-fault-answers.md)
 - [Catch-up over a slow, shared link](slow-links.md)
+- [The unexplained seeds with splits and dropped tombstones](split-and-horizon-seeds.md)
+- [The cleanup after a split](split-cleanup.md)
+- [Routing, files and commands across a split](split-routing.md)
 - [A replica that stops applying must stop answering](stale-replicas.md)
 - [Traffic that release 0.4.0 handles badly](starting-point-cliffs.md)
 - [The price of 24 changes to release 0.4.0](starting-point-cpu-experiments.md)
@@ -92,13 +113,16 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Release 0.4.0 beside Qdrant and Redis](starting-point-peers.md)
 - [The cost of compaction and merges under endless churn](steady-state-cost.md)
 - [Which shard a replica serves](stored-shard.md)
+- [A catch-up across a long link](striped-catch-up.md)
 - [Ten times the size, and what one machine cannot show](ten-times-the-size.md)
 - [Dividing shared resources among tenants](tenant-fairness.md)
 - [Short tokens that do not depend on the member list](token-dependencies.md)
 - [A token has a part for each shard](token-parts.md)
 - [Requests that wait for a token](token-waiters.md)
 - [A cold search that does not read tombstones](tombstone-blocks.md)
+- [Tombstones are dropped below a horizon that all members have verified](tombstone-horizon.md)
 - [The peak on twelve machines](twelve-machines.md)
+- [Two shards on twelve machines](two-shards-on-twelve-machines.md)
 - [An independent check of the TypeScript client](typescript-client-check.md)
 - [The TypeScript client](typescript-client.md)
 - [Vector codes and their bound](vector-codes.md)

@@ -6,7 +6,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [Adapters decided writes from stale reads](adapters-decide-from-stale-reads.md)
 - [Adapters dropped a key, or refused valid texts](adapters-drop-or-refuse-values.md)
 - [A restored cluster waited for a member of the earlier one](added-members-of-earlier-cluster.md)
-- [The live text of an add is reported as lost to an import (open)](added-text-misreported-against-import.md)
+- [The live text of an add is reported as lost to an import](added-text-misreported-against-import.md)
 - [An alert about requests fired for a stopped replica](alert-after-stop.md)
 - [A start took any one of several `.clock` files](arbitrary-clock-file.md)
 - [A list of assistants needed more token parts than its headers could hold](assistant-list-exceeded-header-limit.md)
@@ -73,6 +73,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [`compact --wait` confirmed an erasure whose delete was lost](erasure-confirmed-after-lost-write.md)
 - [`compact --wait` confirmed an erasure that had left content](erasure-confirmed-with-content-left.md)
 - [`compact --wait` waited for a removed replica that was cut off](erasure-waited-for-removed-replica.md)
+- [A connection reset gave one ETag two winners](etag-after-connection-reset.md)
 - [Expensive plans blocked a replica and exceeded its memory](expensive-plans-blocked-replica.md)
 - [An expired add returned its deleted memory](expired-add-returns-deleted-memory.md)
 - [An export omitted a delete that its backup lacked](export-omitted-gaps-of-backup.md)
@@ -95,6 +96,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A stored batch with an unknown outcome blocked its assistant's updates](held-batch-blocked-updates.md)
 - [Flow control cut off a 429](http2-refusal-cut-off.md)
 - [HTTP/2 uploads exceeded the memory of their connections](http2-windows-exceeded-memory.md)
+- [`If-Match` had two winners after a crash, a restart or a heal](if-match-had-two-winners-after-fault.md)
 - [`If-Match` lost updates on a healthy cluster](if-match-lost-updates.md)
 - [An import after a restore returned erased memories](import-after-restore-returned-erased.md)
 - [An import skipped an id's last line after a reformatted line](import-compared-metadata-bytes.md)
@@ -140,6 +142,8 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [The latency alert missed the clients' puts and deletes](latency-alert-missed-client-writes.md)
 - [Some peer links never formed](links-that-never-formed.md)
 - [A load balancer's repeat made a committed write look refused](load-balancer-repeat-hid-commit.md)
+- [The refusal of the ETag lock arrived after the Python client's socket timeout](lock-refusal-after-the-socket-timeout.md)
+- [Writes that had already lost queued for the lock of a hot memory](losers-queued-for-the-etag-lock.md)
 - [A lost delete was not marked as superseded by its own batch](loss-superseded-in-its-batch.md)
 - [A lost acceptance stayed in force on only one replica](lost-acceptance-is-not-rewritten.md)
 - [A lost addition stayed on one replica](lost-addition-stays-in-members-file.md)
@@ -162,6 +166,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A mem0 update wrote other fields than its caller had set](mem0-update-writes-wrong-fields.md)
 - [Adding a member blocked deletes on a full replica](member-change-blocked-full-disk.md)
 - [A memory shortage destroyed intact entries](memory-shortage-as-damage.md)
+- [A read of several shards had a `Recall-Time` before its token](merged-read-time-before-its-token.md)
 - [A restore changed the origins of merged memories](new-disk-purged-at-once.md)
 - [An old data directory undid a restore](old-data-directory-undid-restore.md)
 - [Old copies of data directories served deleted memories](old-disks-as-majority.md)
@@ -181,6 +186,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [Patches on both sides of a partition hung a search](quadratic-merge-of-siblings.md)
 - [Two quick additions removed a name for good](quick-additions-removed-name.md)
 - [A quoted key took effect twice across the upgrade from 0.2.0](quoted-key-repeated-after-upgrade.md)
+- [Raising the history retention let a late attempt revive a deleted memory](raised-key-lifetime-revived-a-memory.md)
 - [The key lookup of a rate-limited write bypassed disk admission](rate-limited-lookup-bypassed-admission.md)
 - [A temporary read error destroyed the last copy of entries](read-error-destroyed-last-copy.md)
 - [An update did not wait for a late attempt that its session had read](read-of-late-attempt-left-the-token.md)
@@ -214,6 +220,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A repeated import had two dates under one ETag](repeated-import-had-two-dates.md)
 - [Entries entered a region twice after a slow relay had recovered](replaced-relay-kept-fetching.md)
 - [A replaced update was copied again after a loss](replaced-update-is-copied-again.md)
+- [A replica started on the data of the other child](replica-started-on-data-of-other-child.md)
 - [A conflict named an attempt that had held its loser](report-named-later-attempt.md)
 - [A removed replica served again after a restart](restart-undid-reported-removal.md)
 - [Restarts postponed an erasure past its deadline](restarts-postponed-erasure.md)
@@ -228,6 +235,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [Rotations broke running clients](rotations-broke-running-clients.md)
 - [A salvage file kept deleted content while a member was down](salvage-file-kept-deleted-content.md)
 - [A scoped admin was told that its key did not exist](scoped-revocation-got-false-404.md)
+- [`Recall-Shard` named the child for an answer of its parent](shard-header-named-the-child.md)
 - [Replicas in one cgroup each assumed all of its memory](shared-cgroup.md)
 - [A starting replica ignored SIGTERM, and needed its parent directory](signal-and-parent-at-start.md)
 - [A slow response backdated a client's writes](slow-response-backdates-writes.md)
@@ -235,6 +243,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A stale backup saved an empty disk](stale-backup-of-empty-disk.md)
 - [A lone survivor's backup omitted the entries after a corrupt one](stale-backup-omitted-intact-entries.md)
 - [A stale replica returned to service before it had caught up](stale-replica-deadline.md)
+- [A stripe that stalled before its first byte blocked its link without a timeout](stripe-stalled-before-first-byte.md)
 - [The temporary file of a failed merge kept erased content](temporary-file-kept-erased-content.md)
 - [Two checks assumed that a run gives enough samples](tests-assumed-enough-samples.md)
 - [Four tests assumed that their own thread keeps running](tests-assumed-their-thread-runs.md)
@@ -259,6 +268,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [An update passed the metadata limit](update-padded-metadata.md)
 - [A waiting purge stopped all compaction](waiting-purge-stopped-compaction.md)
 - [A cluster audit and two TLS checks accepted too much](weak-audit-and-tls-checks.md)
+- [A space around a timestamped key made its repeat a second write](whitespace-around-keys.md)
 - [Writes did not wait for all that their session had read](writes-miss-session-reads.md)
 - [Default dates were in the future, or out of order](wrong-default-dates.md)
 - [A loss was listed with zero bytes as its names](zeroed-names-in-loss-report.md)
