@@ -78,3 +78,16 @@ But a snapshot from just after a lowering looks the same. If it links after the 
 
 The cost is that a deferred peer has no link while the deciding member is unreachable, so readiness must count it as cut off. A timeout instead of the withdrawal would only narrow the race.
 Resetting `max_time` at each start would close it, but would make a current member obsolete if it restarts after a lowering that raced with an announcement.
+
+## Four later failures
+
+Two runs of 10,000 seeds each on e09402b, from 16,800,000 and 1,016,800,000, were stopped after 330 s. They had reached at least the seeds below, which fail again when they run alone. None is diagnosed, and none has a scenario yet.
+
+| Seed | Message |
+|---|---|
+| 16801238 | S3: a session got `token_part_required`. |
+| 16803595 | R3: a node is not ready 60 s after `destroy_entry`. The log shows two members that both wait for a ready peer, while one refuses the other's repair request every 20 s. |
+| 1016804574 | E1: a node serves without an entry. |
+| 1016807926 | S7: a range with an unknown origin is reported as lost, although one of its entries has a copy. |
+
+The planted bugs ran on the same commit, and 106 of 107 were caught. The patch `latest-add-attempt-wins` changed the encoding of an add's revision, which the new `Version::to_timestamp` decodes, so C6 failed before C1 could. It now changes both, and C1 catches it.
