@@ -13,7 +13,7 @@ The write commits where it arrives. It first sends every linked member one reque
 
 Two rules make one fault safe. If any member fails to answer, the whole round is repeated, because its last acknowledged write can have reached its second copy after that copy answered. A link that opens during a round repeats it too, because a restarted member has forgotten its ticket numbers.
 
-It replaced the arbiter below. The tests are in `tools/regressions/test_conditional_writes.py`, with two regions of two replicas:
+It replaced the arbiter below. The tests are in `tools/regressions/writes/test_conditional_writes.py`, with two regions of two replicas:
 
 | Case | Arbiter | Lock |
 |---|---|---|

@@ -38,7 +38,7 @@ Disk space is still allotted when the group forms, because `statvfs` can block a
 
 ## Result
 
-A batch of 1,000 updates of a memory that two other clients keep patching now commits (`tools/regressions/test_batch_contention.py`). In the simulator, eight concurrent updates of one memory need seven repeated plans.
+A batch of 1,000 updates of a memory that two other clients keep patching now commits (`tools/regressions/writes/test_batch_contention.py`). In the simulator, eight concurrent updates of one memory need seven repeated plans.
 
 Both designs ran at the same time on an overloaded machine, with two replicas each and clients that patch one memory. No request failed. The cells list the writes a second of two rounds.
 

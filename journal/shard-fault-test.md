@@ -16,7 +16,7 @@ A model that had not written the shards tested them on real processes, against t
 | Pages of 32 MiB, exports whose source is killed or paused or whose key is revoked, and 300 unread exports beside another tenant | 9 replicas | Right, or visibly interrupted |
 | The CLI, MCP and the Python client on 120 shards | 240 replicas | One failure, described below |
 
-`tools/regressions/test_shard_faults.py` keeps a short form of the first test, and shows that its checker rejects planted answers.
+`tools/regressions/shards/test_shard_faults.py` keeps a short form of the first test, and shows that its checker rejects planted answers.
 
 ## What was found
 

@@ -5,4 +5,4 @@
 - **Cause:** `replica.members` survives the data directory, and did not name its cluster.
 - **Fix:** The file records `cluster_id` and `restored_at`, and a replica ignores it if either differs.
 - **Cost:** None.
-- **Test:** The first test of `tools/regressions/test_added_members_file.py`.
+- **Test:** The first test of `tools/regressions/membership/test_added_members_file.py`.

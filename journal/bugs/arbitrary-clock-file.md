@@ -10,4 +10,4 @@
 
 **Cost.** A start parses every matching marker name instead of the first. With duplicates, a purge or a scrub can be repeated.
 
-**Test.** `test_start_takes_the_latest_of_several_clock_files` in `tools/regressions/test_erasure_deadline.py`.
+**Test.** `test_start_takes_the_latest_of_several_clock_files` in `tools/regressions/erasure/test_erasure_deadline.py`.

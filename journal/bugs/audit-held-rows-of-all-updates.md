@@ -10,4 +10,4 @@
 
 **Cost.** One more lookup for each memory that several origins have updated within the history retention.
 
-**Test.** `test_audit_holds_no_rows_of_memories_that_many_origins_updated` in `tools/regressions/test_memory_bounds.py`.
+**Test.** `test_audit_holds_no_rows_of_memories_that_many_origins_updated` in `tools/regressions/resources/test_memory_bounds.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One row lookup for each assistant, and up to 256 passes over the names, which the rate of the audit does not count.
 
-**Test.** `tools/regressions/test_index_without_rows.py`.
+**Test.** `tools/regressions/repair/test_index_without_rows.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** One scan of the rows after each start, and after each catch-up that includes compacted entries.
 
-**Test.** `tools/regressions/test_lost_successor.py`, whose last test is expected to fail.
+**Test.** `tools/regressions/repair/test_lost_successor.py`, whose last test is expected to fail.

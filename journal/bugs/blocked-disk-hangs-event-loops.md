@@ -6,4 +6,4 @@
 - **Fix:** The segment is closed before the snapshot is published. No other caller of `publish_snapshot` touches a file under its lock.
 - **Wrong guesses:** That the lookup of a refused write's key turned `overloaded` into another code, and that the replica answered `stalled`. Counting the results showed only timeouts.
 - **Cost:** None.
-- **Test:** `tools/regressions/test_blocked_disk.py`.
+- **Test:** `tools/regressions/resources/test_blocked_disk.py`.

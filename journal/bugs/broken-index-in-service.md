@@ -12,4 +12,4 @@ Deleting the exemption was rejected, because one short silence at a full backlog
 
 **Cost.** A region whose indexes are all broken stops serving.
 
-**Test.** `tools/regressions/test_stalled_index.py`, and the simulator's `backpressure.rs`. Its R5 checker now bounds the exemption.
+**Test.** `tools/regressions/resources/test_stalled_index.py`, and the simulator's `backpressure.rs`. Its R5 checker now bounds the exemption.

@@ -10,4 +10,4 @@
 
 **Cost.** None is known.
 
-**Test.** `test_cancelled_adapter_put_keeps_the_next_update` in `tools/regressions/test_unresolved_puts.py`.
+**Test.** `test_cancelled_adapter_put_keeps_the_next_update` in `tools/regressions/sessions/test_unresolved_puts.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** On such a disk, the retention of an entry can start before the replica serves it.
 
-**Test.** `test_returning_replica_compacts_to_fit_its_backlog` in `tools/regressions/test_disk_exhaustion.py`.
+**Test.** `test_returning_replica_compacts_to_fit_its_backlog` in `tools/regressions/resources/test_disk_exhaustion.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Up to two requests for each line of a batch in which all lines are refused.
 
-**Test.** `tools/regressions/test_command_errors.py`, and `test_skip_invalid_imports_other_lines_beside_missing_embedding` in `test_import_lines.py`.
+**Test.** `tools/regressions/commands/test_command_errors.py`, and `test_skip_invalid_imports_other_lines_beside_missing_embedding` in `test_import_lines.py`.

@@ -11,4 +11,4 @@ Deferring the refusal until after the plan would have let a limited key have its
 
 **Cost.** A refused write with a key costs one lookup of a row, unless it has `Recall-First-Attempt`.
 
-**Test.** The last two tests of `tools/regressions/test_request_guards.py`, and `tools/regressions/test_partial_commands.py`.
+**Test.** The last two tests of `tools/regressions/security/test_request_guards.py`, and `tools/regressions/commands/test_partial_commands.py`.

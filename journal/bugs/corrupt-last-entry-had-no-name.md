@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_added_memory_stays_unreadable_after_loss_of_its_delete` in `tools/regressions/test_loss_handling.py`.
+**Test.** `test_added_memory_stays_unreadable_after_loss_of_its_delete` in `tools/regressions/repair/test_loss_handling.py`.

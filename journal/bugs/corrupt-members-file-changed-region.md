@@ -5,4 +5,4 @@
 - **Cause:** The file had no checksum, and its members count as configured, so they override their logged additions.
 - **Fix:** The file has a checksum for each member. A start ignores a member that fails it, and the replica writes the file again from its log. One checksum for the file was rejected, because the documented deletion of a member would then discard all the others.
 - **Cost:** A new disk does not wait for a member whose record is corrupt, as with a lost file. A wrong region in `replica.toml` is still trusted.
-- **Test:** `test_corrupt_members_file_changes_no_member` in `tools/regressions/test_added_members_file.py`.
+- **Test:** `test_corrupt_members_file_changes_no_member` in `tools/regressions/membership/test_added_members_file.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A second sync for each commit. It was not measured.
 
-**Test.** `test_corruption_after_power_loss_is_reported` in `tools/regressions/test_last_copy.py`.
+**Test.** `test_corruption_after_power_loss_is_reported` in `tools/regressions/repair/test_last_copy.py`.

@@ -6,4 +6,4 @@
 - **Fix:** The salvage counts one finding if the recovered log lacks entries that were synced. A torn write does not count, except [on a full disk](torn-write-counted-as-damage.md).
 - **Still open:** A start also rewrites a corrupt segment header, and drops a run with a corrupt footer, without counting either. A power loss can tear the header of the last segment, and an outdated run gives the same error as a corrupt one, so counting them as they are would raise false alerts. Telling them apart was not attempted.
 - **Cost:** None.
-- **Test:** `tools/regressions/test_damage_metric.py`. The case of the header is expected to fail.
+- **Test:** `tools/regressions/repair/test_damage_metric.py`. The case of the header is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** The replica's connections close, as in any restart.
 
-**Test.** `test_corrupt_entry_with_corrupt_row_does_not_end_the_process` in `tools/regressions/test_damage_handling.py`.
+**Test.** `test_corrupt_entry_with_corrupt_row_does_not_end_the_process` in `tools/regressions/repair/test_damage_handling.py`.

@@ -12,4 +12,4 @@ The growth remains a known issue. Its fix is to read maps and filters in checksu
 
 **Cost.** New memories are refused until the limit is raised. At the second level so are deletes and erases, and the replica stops serving.
 
-**Test.** `test_new_ids_are_refused_while_stored_ids_fill_the_memory` and `test_entries_of_peers_wait_while_stored_ids_exhaust_the_memory` in `tools/regressions/test_memory_limit.py`. `test_removed_ids_do_not_stay_in_memory` passes for deleted ids, and is still expected to fail for erased ones.
+**Test.** `test_new_ids_are_refused_while_stored_ids_fill_the_memory` and `test_entries_of_peers_wait_while_stored_ids_exhaust_the_memory` in `tools/regressions/resources/test_memory_limit.py`. `test_removed_ids_do_not_stay_in_memory` passes for deleted ids, and is still expected to fail for erased ones.

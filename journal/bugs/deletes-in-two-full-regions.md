@@ -9,4 +9,4 @@
 - **Remains:** In a second tester's two runs, all 780 deletes passed, but the second region stayed `catching_up`, also after a restart. The deletes that would free it follow the first region's backlog in one origin, and the compacted entries of that backlog alone exceed its free reserve.
   A fix would have to apply an origin's entries out of order, which no watermark can express, or let a stale replica take deletes. Neither was attempted.
   Refilling one replica failed too, because it filled again while its full peer ran. With both stopped first, the refills succeeded, so the runbook now says that.
-- **Test:** `deletes_free_a_full_region_after_a_heal_with_another_full_one` in the simulator's `full_disks.rs`. For the remainder, `test_deletes_free_both_full_regions_after_a_heal` in `tools/regressions/test_disk_exhaustion.py` is expected to fail.
+- **Test:** `deletes_free_a_full_region_after_a_heal_with_another_full_one` in the simulator's `full_disks.rs`. For the remainder, `test_deletes_free_both_full_regions_after_a_heal` in `tools/regressions/resources/test_disk_exhaustion.py` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** Three system calls for each accepted connection. A replica whose files alone exceed the limit exits after 60 s instead of at once.
 
-**Test.** `tools/regressions/test_file_descriptors.py`.
+**Test.** `tools/regressions/resources/test_file_descriptors.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A CA that was made with the earlier command must be replaced before such a client can connect.
 
-**Test.** `tools/regressions/test_documented_certificates.py` runs the document's commands.
+**Test.** `tools/regressions/security/test_documented_certificates.py` runs the document's commands.

@@ -11,4 +11,4 @@ Counting stalls for each link was rejected, because it would miss the repair res
 
 **Cost.** One small message a second on each idle connection. A link to an older release has no such check.
 
-**Test.** `test_replication_resumes_after_idle_connections_are_dropped` in `tools/regressions/test_peer_links.py`.
+**Test.** `test_replication_resumes_after_idle_connections_are_dropped` in `tools/regressions/membership/test_peer_links.py`.

@@ -10,4 +10,4 @@
 - **Rejected for it:** Asking while the request runs, and naming the members that are ahead afterwards. Under load every member is always ahead, and a warning does not delete the match. Deriving the same knowledge from heartbeats needs no new message, but takes two to five heartbeat intervals instead of one round trip.
 - **Wrong guess:** A first attempt must be later than every match, so a wait before the plan seemed to starve it under continuous writes, and a lead for the suggested time was written. But the clients send the suggested time without `Recall-First-Attempt`, and such an attempt skips later matches. The lead was deleted. That was only half right, because [the skipped match then starved](filter-delete-starved-by-updates.md).
 - **Cost of it:** One round trip to the farthest member for each delete by filter, and 2 s while a peer is silent or a backlog is arriving. A page of an export is only 4 MiB, so later pages reuse a wait for one second. A write in the second before an export can therefore still be missed, if the export moves to a replica that has just served another one.
-- **Test:** The last three tests of `tools/regressions/test_connector_reads.py`, `test_delete_by_filter_covers_a_write_in_flight_from_another_region` in `test_late_writes.py`, and `test_langchain_backlog.py`.
+- **Test:** The last three tests of `tools/regressions/adapters/test_connector_reads.py`, `test_delete_by_filter_covers_a_write_in_flight_from_another_region` in `test_late_writes.py`, and `test_langchain_backlog.py`.

@@ -27,4 +27,4 @@ That argument does not exclude a new format that starts once all members are upg
 
 **Cost.** A retry is refused if its time equals another request's to the nanosecond.
 
-**Tests.** `test_key_with_the_time_of_another_request_is_refused` in `tools/regressions/test_late_writes.py`.
+**Tests.** `test_key_with_the_time_of_another_request_is_refused` in `tools/regressions/writes/test_late_writes.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_recovered_add_is_not_hidden_by_earlier_erase` in `tools/regressions/test_loss_repair.py`.
+**Test.** `test_recovered_add_is_not_hidden_by_earlier_erase` in `tools/regressions/repair/test_loss_repair.py`.

@@ -16,4 +16,4 @@ It could protect the hedge of a client's own erase. Both clients would need a se
 
 **Cost.** A region that restarts as a whole while two other members are unreachable takes no erases, even with correct clocks.
 
-**Test.** `tools/regressions/test_erase_with_wrong_clocks.py`, and `a_region_that_follows_a_fast_clock_refuses_erases_until_the_others_follow_it` in the simulator.
+**Test.** `tools/regressions/writes/test_erase_with_wrong_clocks.py`, and `a_region_that_follows_a_fast_clock_refuses_erases_until_the_others_follow_it` in the simulator.

@@ -8,4 +8,4 @@
 - **Fix:** A replica that holds an erase of the assistant answers `erased` for every id that it does not know, so no acknowledged import exists to be hidden. An import with `overwrite` is a put after the erase, and wins. Dropping old tombstones needs this too, or an import would return a memory that was deleted before the erase.
 - **Cost:** Filling an erased assistant again needs `overwrite`.
 - **Second fix:** An import on a replica that lacked the erase still created the memory, and survived if it was later. [Every erase now hides every import](../import-generations.md).
-- **Test:** `test_erased_put_hides_no_later_import` in `tools/regressions/test_late_attempts.py`, and two scenarios for the reports in the simulator's `late_attempts.rs`.
+- **Test:** `test_erased_put_hides_no_later_import` in `tools/regressions/writes/test_late_attempts.py`, and two scenarios for the reports in the simulator's `late_attempts.rs`.

@@ -7,4 +7,4 @@
 - **Checkers:** The simulator's C5 requires these reports, until compaction removes that erase.
 - **A correct report that a checker refused:** An independent checker of histories on 12 replicas, which a model wrote, flagged one such report, because it never counts a late write as the next one. The import and the put had not seen each other. A read returned the import until the put arrived, and none did afterwards. A replay of those three writes loses the import with and without this fix, and only the fix reports it.
 - **Cost:** One more pass over the history of an added or imported memory.
-- **Test:** The last test of `tools/regressions/test_erased_late_put_reports.py`, and `an_import_after_an_erase_and_its_update_lose_to_an_erased_put` in the simulator's `conflict_reports.rs`.
+- **Test:** The last test of `tools/regressions/conflicts/test_erased_late_put_reports.py`, and `an_import_after_an_erase_and_its_update_lose_to_an_erased_put` in the simulator's `conflict_reports.rs`.

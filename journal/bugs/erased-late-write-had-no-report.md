@@ -6,4 +6,4 @@
 - **Fix:** The batch's put stands for it. A late write loses to the first hiding erase that had not seen it.
 - **Checkers:** The simulator now requires the batch's report. It accepts a later erase as the winner if every earlier one can have seen the write.
 - **Cost:** None.
-- **Test:** The first two tests of `tools/regressions/test_erased_late_put_reports.py`, and two scenarios in the simulator's `conflict_reports.rs`.
+- **Test:** The first two tests of `tools/regressions/conflicts/test_erased_late_put_reports.py`, and two scenarios in the simulator's `conflict_reports.rs`.

@@ -4,4 +4,4 @@
 - **Symptom:** A batch whose timestamped key precedes an erase puts and then deletes one id. The put's receipt has `superseded: true`, but no conflict is reported (C5). No data is affected.
 - **Cause:** The receipt describes the put alone. `find_loss` lets the delete stand for the batch, and a delete loses nothing to an erase.
 - **Repair to try:** Omit `superseded` from the receipt of a put whose batch later deletes that id, unless that delete has arrived superseded too. Replayed receipts need the same rule. A report would be wrong, because the batch has its whole effect. This was not built.
-- **Test:** `test_erased_put_before_delete_of_its_batch_is_reported_if_superseded` in `tools/regressions/test_erased_late_put_reports.py`, which is expected to fail.
+- **Test:** `test_erased_put_before_delete_of_its_batch_is_reported_if_superseded` in `tools/regressions/conflicts/test_erased_late_put_reports.py`, which is expected to fail.

@@ -14,7 +14,7 @@ The text of an add mixes with an import [in the same way](added-text-misreported
 
 **Cost.** The timestamp of a merging update no longer shows when the purge ran.
 
-**Test.** `test_erasure_keeps_text_of_concurrently_imported_memory` in `tools/regressions/test_concurrent_creation.py`.
+**Test.** `test_erasure_keeps_text_of_concurrently_imported_memory` in `tools/regressions/writes/test_concurrent_creation.py`.
 
 **Refusals that were considered later.** Neither was built.
 

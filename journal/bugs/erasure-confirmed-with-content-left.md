@@ -13,5 +13,5 @@ At first a removed replica among the URLs made all members wait for it, which a 
 
 **Cost.** A cut-off member delays the purge of the others until `--wait-timeout`. `compact` without `--wait` still purges at once. A restart of one member makes all purge again.
 
-**Test.** `tools/regressions/test_erasure_confirmation.py`. It has mock members for release 0.2.0, the restart and the addition, so the fix has not run against a build of 0.2.0.
+**Test.** `tools/regressions/erasure/test_erasure_confirmation.py`. It has mock members for release 0.2.0, the restart and the addition, so the fix has not run against a build of 0.2.0.
 The black-box check no longer excuses a dead value that a later update has only copied.

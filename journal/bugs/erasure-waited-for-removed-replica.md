@@ -10,4 +10,4 @@
 
 **Cost.** `compact --wait` sends one request to every replica instead of one in all, and an unresponsive replica delays its start by the request timeout.
 
-**Test.** `test_a_removed_replica_that_is_cut_off_delays_no_erasure` in `tools/regressions/test_erasure_confirmation.py`.
+**Test.** `test_a_removed_replica_that_is_cut_off_delays_no_erasure` in `tools/regressions/erasure/test_erasure_confirmation.py`.

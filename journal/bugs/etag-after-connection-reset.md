@@ -10,4 +10,4 @@
 
 **Cost.** When a member crashes, writes with an ETag wait until it is linked again, or for at most 2 s. Other writes are unaffected. A refused connection could end that wait early, but only the dialing side sees one, and a proxy hides it.
 
-**Test.** `test_each_etag_has_one_winner_after_a_connection_reset` in `tools/regressions/test_conditional_writes.py`. Before the fix, both writes of a pair succeeded.
+**Test.** `test_each_etag_has_one_winner_after_a_connection_reset` in `tools/regressions/writes/test_conditional_writes.py`. Before the fix, both writes of a pair succeeded.

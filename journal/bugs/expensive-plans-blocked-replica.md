@@ -11,4 +11,4 @@ One commit repeats 2 MiB of such plans. It accepts a further one if none of its 
 
 **Cost.** A large write gets `overloaded` after four outdated plans, so it cannot commit while other clients keep changing over 2 MiB of its memories. Waiting would need to hold back the entries of peers.
 
-**Test.** The two tests about plans in `tools/regressions/test_request_cpu_time.py`, and `test_concurrent_batches_of_large_updates_stay_within_request_pool` in `test_memory_bounds.py`.
+**Test.** The two tests about plans in `tools/regressions/resources/test_request_cpu_time.py`, and `test_concurrent_batches_of_large_updates_stay_within_request_pool` in `test_memory_bounds.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Adding a removed memory again needs a new key.
 
-**Tests.** `test_expired_add_of_a_deleted_memory_is_refused` in `tools/regressions/test_late_writes.py`. Both checkers now require one id for all attempts of an add.
+**Tests.** `test_expired_add_of_a_deleted_memory_is_refused` in `tools/regressions/writes/test_late_writes.py`. Both checkers now require one id for all attempts of an add.

@@ -6,4 +6,4 @@
 - **Fix:** The backup's header lists the gaps, and the export starts before the first gap of each origin.
 - **Regression:** A tester, a model, found that such a copy could reuse an origin which an earlier restore had given the backup, so that the next restored cluster never became ready. The export now skips the backup's origins.
 - **Cost:** The export repeats the deletions that the backup has after a gap.
-- **Test:** `tools/regressions/test_export_since_salvaged_backup.py`.
+- **Test:** `tools/regressions/backup/test_export_since_salvaged_backup.py`.

@@ -14,4 +14,4 @@ A tester, a model, then found that a restore still served a purged version whose
 
 **Cost.** A loss that an export of a corrupt log has recorded stays in the file, even if a later export finds the entry. The operator then has to accept it after a restore.
 
-**Test.** `test_exported_deletions_cover_corrupt_delete`, `test_exported_deletions_cover_lost_delete_until_its_acceptance`, `test_restore_refuses_purged_version_whose_superseder_is_lost` and `test_log_does_not_serve_memory_whose_delete_is_lost` in `tools/regressions/test_loss_handling.py`.
+**Test.** `test_exported_deletions_cover_corrupt_delete`, `test_exported_deletions_cover_lost_delete_until_its_acceptance`, `test_restore_refuses_purged_version_whose_superseder_is_lost` and `test_log_does_not_serve_memory_whose_delete_is_lost` in `tools/regressions/repair/test_loss_handling.py`.

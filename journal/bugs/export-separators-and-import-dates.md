@@ -10,4 +10,4 @@
 
 **Cost.** Three more passes over each exported line.
 
-**Test.** `test_export_has_one_unicode_line_for_each_record` in `tools/regressions/test_protocol_limits.py`, and `test_updated_at_defaults_to_created_at` in `test_import_lines.py`.
+**Test.** `test_export_has_one_unicode_line_for_each_record` in `tools/regressions/security/test_protocol_limits.py`, and `test_updated_at_defaults_to_created_at` in `test_import_lines.py`.

@@ -6,4 +6,4 @@
 - **Fix:** The replica keeps the refused attempt's wait for one second, under the time that it suggested. The retry with that time uses it once. The wait began after the caller's request did, so it covers the same writes. The command now takes one round trip to the members: 0.3 to 0.4 s where that is 0.3 s.
 - **Rejected:** Letting any attempt reuse a recent wait, which would miss the writes of the last second before its call.
 - **Related:** A dry run waited for the members, but dropped the result. During a backlog it counted 0 of 900 matches and named no member. It now names them as a delete does.
-- **Test:** The last two tests of `tools/regressions/test_filter_delete_command.py`.
+- **Test:** The last two tests of `tools/regressions/commands/test_filter_delete_command.py`.

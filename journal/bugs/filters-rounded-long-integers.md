@@ -11,4 +11,4 @@ Smaller fractions remain f64 values, because programs print one float with diffe
 
 **Cost.** Decoding a number of at least 2^53 allocates. A float of that size equals the integer that its digits spell, and no longer the one that it rounds to.
 
-**Test.** `tools/regressions/test_filter_numbers.py` compares four operators with decimal arithmetic.
+**Test.** `tools/regressions/search/test_filter_numbers.py` compares four operators with decimal arithmetic.

@@ -16,4 +16,4 @@ A separator follows the parents that an update has read. The others are known on
 
 **Limit.** Updates of 0.3.0 lack the separator, and a corrupt `log/parents` counts as empty.
 
-**Test.** `tools/regressions/test_batch_visibility.py`. The simulator's W3 checker now requires the parents of served updates.
+**Test.** `tools/regressions/writes/test_batch_visibility.py`. The simulator's W3 checker now requires the parents of served updates.

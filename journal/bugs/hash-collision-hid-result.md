@@ -10,4 +10,4 @@
 
 **Cost.** A search reads every copy of an embedding that ties with its last hit, as it did for nearly equal ones: 3,000 entries instead of 10 in `queries_read_few_entries_beyond_their_results`.
 
-**Test.** `tools/regressions/test_search_duplicates.py`.
+**Test.** `tools/regressions/search/test_search_duplicates.py`.

@@ -7,4 +7,4 @@
 - **Rejected:** Falling back only after `behind_token`. Two clients of one side could then use different arbiters for the same version, and both succeed. Each update would also wait 500 ms for each member of the other side.
 - **Cost:** The two sides can both accept an ETag for as long as the backlog lasts. Meanwhile an update takes one round trip for each refusing member.
 - **What remains:** A link that never broke but is slower than the writes still causes `behind_token`. With 500 KB/s and over 18 MB of backlog, 4 of 8 updates with a remote arbiter were refused. The alternative is to lose updates on a connected cluster, so the guarantees list this refusal.
-- **Test:** `test_updates_with_an_etag_do_not_wait_for_the_backlog_of_a_heal` in `tools/regressions/test_shard_faults.py`.
+- **Test:** `test_updates_with_an_etag_do_not_wait_for_the_backlog_of_a_heal` in `tools/regressions/shards/test_shard_faults.py`.

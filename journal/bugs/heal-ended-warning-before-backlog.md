@@ -10,4 +10,4 @@
 
 **Cost.** The warning lasts for the replay, and LangChain's `delete` returns `False` meanwhile.
 
-**Test.** `test_commands_warn_until_the_backlog_of_a_heal_has_arrived` in `tools/regressions/test_readiness.py`.
+**Test.** `test_commands_warn_until_the_backlog_of_a_heal_has_arrived` in `tools/regressions/membership/test_readiness.py`.

@@ -5,7 +5,7 @@
 - **Cause:** Each replica chose its own timestamp for an attempt with an opaque key.
 - **Fix:** Both clients send one `Recall-Key-Time` with all attempts of a call, and the CLI says what a repeat with an opaque key can undo. Disabling hedges was rejected, because one abandoned attempt has the same effect.
 - **Cost:** None. A caller's own second call still has a new time.
-- **Test:** `test_late_attempt_with_an_opaque_key_undoes_no_later_write` in `clients/python/tests/test_partitions.py`, `opaque_key_keeps_its_time_while_an_attempt_is_in_doubt` in `crates/client/tests/client/keys.rs`, and `tools/regressions/test_repeat_advice.py`.
+- **Test:** `test_late_attempt_with_an_opaque_key_undoes_no_later_write` in `clients/python/tests/test_partitions.py`, `opaque_key_keeps_its_time_while_an_attempt_is_in_doubt` in `crates/client/tests/client/keys.rs`, and `tools/regressions/commands/test_repeat_advice.py`.
 
 ## Why a caller's own repeat stays open
 
@@ -23,4 +23,4 @@ B must delete the memory in the second (W4), so it does in both, and its caller 
 Refusing only the attempts without `Recall-First-Attempt` while a member is unreached does not help in general, because the first attempt itself can be the one that B gets, after A has answered a hedge. So A must refuse that hedge too, although it may be the only attempt that arrives.
 Then no retry succeeds on either side of a partition, which is when retries are needed, and neither does any request with a caller's own key (W4). The caller can only send a new key, and B deletes the same memory for that.
 
-Both cases have an expected-failure test in `tools/regressions/test_late_writes.py`.
+Both cases have an expected-failure test in `tools/regressions/writes/test_late_writes.py`.

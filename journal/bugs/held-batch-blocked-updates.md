@@ -6,4 +6,4 @@
 - **Fix:** Such a part also has the nonce of a generated key, in 33 characters. The replica looks that key up, and needs no other member if it holds an attempt, because a frame is atomic.
 - **Rejected:** Naming one id of the batch, which can be long, and proves nothing once that id is put again.
 - **Limits:** The refusal remains if the replica lacks the batch, or if the caller chose a key of another form.
-- **Test:** The last test of `tools/regressions/test_unresolved_puts.py`. The TypeScript client lacked the nonce at first, and has the last tests of `faults.test.ts` and `retries.test.ts` for it.
+- **Test:** The last test of `tools/regressions/sessions/test_unresolved_puts.py`. The TypeScript client lacked the nonce at first, and has the last tests of `faults.test.ts` and `retries.test.ts` for it.

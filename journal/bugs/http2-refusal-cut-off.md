@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_http2_refusal_waits_for_flow_control` in `tools/regressions/test_protocol_limits.py`.
+**Test.** `test_http2_refusal_waits_for_flow_control` in `tools/regressions/security/test_protocol_limits.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A connection without a permit uploads 64 KiB per round trip, for as long as it lives.
 
-**Test.** `test_concurrent_http2_uploads_stay_within_connection_pools` in `tools/regressions/test_memory_bounds.py`.
+**Test.** `test_concurrent_http2_uploads_stay_within_connection_pools` in `tools/regressions/resources/test_memory_bounds.py`.

@@ -5,4 +5,4 @@
 - **Cause:** One member compared the ETags. Its successor lacked its last writes, and it needed the sender's log before it could compare.
 - **Fix:** The receiver [locks the memories on all linked members](../conditional-writes.md), and asks them for later versions.
 - **Cost:** One request to each member for each such write.
-- **Test:** The four tests of `tools/regressions/test_conditional_writes.py`, which all failed before.
+- **Test:** The four tests of `tools/regressions/writes/test_conditional_writes.py`, which all failed before.

@@ -14,4 +14,4 @@ A tester, a model, then found that exports from both sides of a partition missed
 
 **Limits.** The export reads only the backup's header. So it adds no delete for a write that reached the source after the backup, if the backup already has its erase.
 
-**Test.** `test_repeated_import_after_restore_returns_no_erased_memory` and `test_exports_from_two_regions_cover_erased_import` in `tools/regressions/test_restored_content.py`.
+**Test.** `test_repeated_import_after_restore_returns_no_erased_memory` and `test_exports_from_two_regions_cover_erased_import` in `tools/regressions/backup/test_restored_content.py`.

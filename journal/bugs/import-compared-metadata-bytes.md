@@ -10,4 +10,4 @@
 
 **Cost.** The command parses the metadata of each line once more. The time was not measured.
 
-**Test.** `tools/regressions/test_reformatted_import.py`.
+**Test.** `tools/regressions/commands/test_reformatted_import.py`.

@@ -9,4 +9,4 @@
 - **Two more options, not built:** Hashing `1.0` as `1` from now on would make a job that regularly imports one unchanged file duplicate those lines after the upgrade, and return the deleted ones. That harms a documented use to help an undocumented one.
   Sending the old id as an alias, which the replica checks in the same commit, needs no read. But equal lines are numbered: of the lines `1.0` and `1`, the first would get the old id of the second, whose alias then finds it, so a new import would lose a line. It also cannot cover `--overwrite`.
 - **Third failed attempt:** Hashing `1.0` as `1` without a read was [built later](../single-fault-answers.md), and returned a deleted line.
-- **Test:** `test_line_with_rewritten_number_is_not_duplicated` in `tools/regressions/test_import_lines.py`, which is expected to fail. The next test pins the ids of 0.3.0.
+- **Test:** `test_line_with_rewritten_number_is_not_duplicated` in `tools/regressions/commands/test_import_lines.py`, which is expected to fail. The next test pins the ids of 0.3.0.

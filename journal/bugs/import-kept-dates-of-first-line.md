@@ -13,4 +13,4 @@
 **Open.** A line without an id is duplicated if a tool has rewritten `1.0` as `1`. Earlier releases stored different ids for the two notations, so no function of the line alone can merge them:
 it would change one of these ids, and a repeated import of an unchanged file would duplicate its memories and revive the deleted ones. A lookup of the former id for each such line would work, and was not built.
 
-**Test.** `tools/regressions/test_import_lines.py`.
+**Test.** `tools/regressions/commands/test_import_lines.py`.

@@ -12,4 +12,4 @@ A replacing import was also refused if its metadata exceeded 64 KiB, because it 
 
 **Cost.** Deferred lines take space in `TMPDIR`, and so does the history of an import with `--overwrite`.
 
-**Tests.** `tools/regressions/test_import_order.py`, and `imports.rs` among the scenarios of the simulator.
+**Tests.** `tools/regressions/commands/test_import_order.py`, and `imports.rs` among the scenarios of the simulator.

@@ -14,4 +14,4 @@
 
 **Open.** Losses to a repair are not reported, compaction can end a report early, and an entry stores only 1,024 parents. No fix of these was attempted.
 
-**Tests.** `tools/regressions/test_conflict_reports.py`, and `test_kept_update_that_a_late_delete_removes_is_named_as_the_loser` in `test_late_writes.py`. Both checkers now require the report of an erased write after a later put, and the simulator refuses an erased late put as a winner.
+**Tests.** `tools/regressions/conflicts/test_conflict_reports.py`, and `test_kept_update_that_a_late_delete_removes_is_named_as_the_loser` in `test_late_writes.py`. Both checkers now require the report of an erased write after a later put, and the simulator refuses an erased late put as a winner.

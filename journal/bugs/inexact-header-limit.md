@@ -11,4 +11,4 @@ A half-closed connection still gets no response. TCP shows the server the same F
 
 **Cost.** Two allocations for each HTTP/1.1 request.
 
-**Test.** `tools/regressions/test_protocol_limits.py`.
+**Test.** `tools/regressions/security/test_protocol_limits.py`.

@@ -16,6 +16,6 @@ Let two sessions share n writes of one origin in any of the 2^n ways. Once n exc
 Now destroy all stored copies of entry i and of whatever names its writer. The replicas and the request are then equal in both histories, so they get one answer, which is a false report in one or a missed loss in the other.
 Storing the writer in further places only makes the necessary damage larger.
 
-**Tests.** `tools/regressions/test_session_loss_reports.py` and `test_session_continuity.py`, and the last two tests of `crates/client/tests/client/sessions.rs`.
+**Tests.** `tools/regressions/sessions/test_session_loss_reports.py` and `test_session_continuity.py`, and the last two tests of `crates/client/tests/client/sessions.rs`.
 
 **Independent review.** The argument for another session's loss holds for tokens of bounded size.

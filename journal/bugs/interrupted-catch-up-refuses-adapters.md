@@ -6,4 +6,4 @@
 - **Fix:** The refusal during the partition is removed, with its field in the heartbeat, and W4 and R4 no longer have that exception. The refusal after the heal stays.
   Passing only the writes was rejected. An adapter's read before a write is an ordinary read, and the answer to a conditional put or an import reveals the same old state.
 - **Cost:** Until the heal, such a region serves memories that were deleted while it was down, as release 0.3.0 does.
-- **Test:** The first test of `tools/regressions/test_interrupted_catch_up_writes.py`.
+- **Test:** The first test of `tools/regressions/membership/test_interrupted_catch_up_writes.py`.

@@ -16,4 +16,4 @@ The argument depends on the reads that W4 promises. A replica that took only add
 
 **Cost.** Such a replica serves no reads for the remainder of that replay. In a history on 12 replicas, one served from 12 s after the start of a one-way partition, and refused reads again for under 0.5 s after the heal. The independent checker flagged that under E3, which allows it for an unfinished catch-up.
 
-**Test.** `an_interrupted_catch_up_refuses_reads_again_after_the_heal` in the simulator. The remainder is the second test of `tools/regressions/test_interrupted_catch_up_writes.py`, which is expected to fail.
+**Test.** `an_interrupted_catch_up_refuses_reads_again_after_the_heal` in the simulator. The remainder is the second test of `tools/regressions/membership/test_interrupted_catch_up_writes.py`, which is expected to fail.

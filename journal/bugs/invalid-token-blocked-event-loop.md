@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_long_invalid_token_is_refused_cheaply` in `tools/regressions/test_request_cpu_time.py`.
+**Test.** `test_long_invalid_token_is_refused_cheaply` in `tools/regressions/resources/test_request_cpu_time.py`.

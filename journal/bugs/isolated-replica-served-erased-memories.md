@@ -7,4 +7,4 @@
 - **Rejected:** Calling `restart_catch_up`, which needs no new state. Two replicas of different regions that had both been alone would then link, with neither ready and no majority of a region, and take no writes (W4).
 - **Wrong first choice:** The refusal first had the code `catching_up`. Tests that expect that code from a lone replica for another reason, such as a missing dependency, would then have passed without that reason. With `no_peer` they keep their meaning.
 - **Cost:** The last running replica of a cluster serves nothing, and its backup needs `--allow-stale`. A replica that was alone stays out of service until it has replayed the backlog. Erased memories are still served for the first 12 s of the fault, and by any two replicas that are cut off together.
-- **Test:** `test_isolated_replica_stops_serving_revoked_key` in `tools/regressions/test_isolated_replica.py`, the simulator's `an_isolated_replica_refuses_reads_until_it_has_the_deletes_of_its_peers`, and its checker of W4 in every seed.
+- **Test:** `test_isolated_replica_stops_serving_revoked_key` in `tools/regressions/membership/test_isolated_replica.py`, the simulator's `an_isolated_replica_refuses_reads_until_it_has_the_deletes_of_its_peers`, and its checker of W4 in every seed.

@@ -10,4 +10,4 @@
 
 **Cost.** One more read for each further round.
 
-**Test.** `tools/regressions/test_filter_delete_command.py`.
+**Test.** `tools/regressions/commands/test_filter_delete_command.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_no_empty_cluster_replaces_a_killed_restore` in `tools/regressions/test_restored_data_directories.py`.
+**Test.** `test_no_empty_cluster_replaces_a_killed_restore` in `tools/regressions/backup/test_restored_data_directories.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Tied items are not in the order of their keys, unless their first vectors match best.
 
-**Test.** `tools/regressions/test_langgraph_pages.py`.
+**Test.** `tools/regressions/adapters/test_langgraph_pages.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The put copies the date from a list, which waits only for the session's own writes.
 - **Fix:** The list uses the reader that waits for the session's reads too, as an update does.
 - **Cost:** After a failover into a cut-off region, a session that has read unreplicated entries gets `behind_token` for its puts. It already did after unreplicated writes, and a new session is not affected.
-- **Test:** `test_langgraph_put_keeps_created_at_that_its_session_read` in `tools/regressions/test_connector_reads.py`.
+- **Test:** `test_langgraph_put_keeps_created_at_that_its_session_read` in `tools/regressions/adapters/test_connector_reads.py`.

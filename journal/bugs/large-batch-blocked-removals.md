@@ -12,4 +12,4 @@
 
 **Cost.** Near a full disk, a batch needs free space of its size times the number of members.
 
-**Test.** `test_batches_that_no_peer_has_space_for_block_no_removal` in `tools/regressions/test_disk_exhaustion.py`.
+**Test.** `test_batches_that_no_peer_has_space_for_block_no_removal` in `tools/regressions/resources/test_disk_exhaustion.py`.

@@ -7,4 +7,4 @@
 - **Open:** A write still starves if the changed ids alone need more than 2 MiB, as with 1,000 updates of one busy memory. Planning those on the commit thread stopped all commits for seconds, and holding the other writes back would also stop replication from their origins.
 - **Cost:** The commit thread can spend its 2 MiB on a plan that it then abandons.
 - **Later:** [Latches](../plan-latches.md) replaced the copying, and fixed the open case.
-- **Test:** `tools/regressions/test_batch_contention.py`.
+- **Test:** `tools/regressions/writes/test_batch_contention.py`.

@@ -7,4 +7,4 @@
 - **Failed attempt:** The first version did not plan the delete again after an erase that committed meanwhile, which 2 of 3,000 seeds showed. The second watched for an erase only if the plan was superseded, and missed one in the same commit as a repeated plan (seed 3,105,521).
 - **Cost:** A delete is planned again after any erase of its assistant, as an update is.
 - **Checkers:** Both expect the new receipt and refuse the old one. The simulator also requires the report, which it did not.
-- **Test:** `a_late_delete_loses_to_an_erased_put_only_on_a_replica_that_lacks_the_erase` in the simulator's `conflict_reports.rs`, and `test_late_delete_of_erased_put_loses_nothing` in `tools/regressions/test_conflict_reports.py`.
+- **Test:** `a_late_delete_loses_to_an_erased_put_only_on_a_replica_that_lacks_the_erase` in the simulator's `conflict_reports.rs`, and `test_late_delete_of_erased_put_loses_nothing` in `tools/regressions/conflicts/test_conflict_reports.py`.

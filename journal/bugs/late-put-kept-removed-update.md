@@ -18,4 +18,4 @@
 
 Release 0.4.0 kept the update. The replica now takes the third way, because a refusal that ends with the partition is better than erased text that stays. It is narrower than feared: [one unreachable member refuses nothing](late-filter-delete-selected-stale-matches.md), and only a repeat that meets a later update of its own memory is refused.
 
-**Test.** `tools/regressions/test_late_attempts.py`.
+**Test.** `tools/regressions/writes/test_late_attempts.py`.

@@ -23,4 +23,4 @@ One that waits for all members serves the put's text meanwhile, so the update is
 
 **Cost.** Such a put reads the memory and stores a second entry. A replica of 0.3.0 that replays such a batch returns one more receipt for each merging update.
 
-**Tests.** `tools/regressions/test_late_writes.py`. The simulator checks every put in `t2_one_write.rs`, and the black-box check in `held_versions.py`.
+**Tests.** `tools/regressions/writes/test_late_writes.py`. The simulator checks every put in `t2_one_write.rs`, and the black-box check in `held_versions.py`.

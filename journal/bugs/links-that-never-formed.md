@@ -10,4 +10,4 @@
 
 **Cost.** A silent handshake is repeated after 10 s instead of 3 s. A round trip above the peer timeout of 2 s still counts as a partition.
 
-**Test.** `tools/regressions/test_peer_links.py`, and `failed_handshakes_rotate_through_all_addresses` in `crates/server/src/peer/connector.rs`.
+**Test.** `tools/regressions/membership/test_peer_links.py`, and `failed_handshakes_rotate_through_all_addresses` in `crates/server/src/peer/connector.rs`.

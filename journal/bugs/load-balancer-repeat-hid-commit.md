@@ -11,7 +11,7 @@ An update in a batch cannot request the built-in embedding, so a conditional put
 
 **Cost.** A delete now has a body. A conditional put to a replica of 0.3.0 takes two requests, and a proxy can still repeat the second.
 
-**Test.** `tools/regressions/test_load_balancer_retry.py`, and `update_is_a_put_only_for_a_replica_without_the_post_route` in `crates/client/tests/client/failover.rs`.
+**Test.** `tools/regressions/writes/test_load_balancer_retry.py`, and `update_is_a_put_only_for_a_replica_without_the_post_route` in `crates/client/tests/client/failover.rs`.
 
 **What no replica can fix.** A plain `PUT` or `DELETE` that nginx repeats has the same bytes as a first request, and its first replica is down. So the second replica could only be right by answering `unknown` to every refused `PUT` and `DELETE`, including each 412.
 Its refusal is true of its own attempt, which is what W2 promises.

@@ -10,4 +10,4 @@
 
 **Gain.** 6.3 to 7.9 increments a second, at 114 to 142 ms. The limit is one in a round trip, or 16.
 
-**Test.** The gain is one of time alone, so no test asserts it. The races in `tools/regressions/test_conditional_writes.py` cover the changed path.
+**Test.** The gain is one of time alone, so no test asserts it. The races in `tools/regressions/writes/test_conditional_writes.py` cover the changed path.

@@ -5,4 +5,4 @@
 - **Cause:** `is_superseded` compared timestamps, and a batch has only one.
 - **Fix:** `is_superseded_in_batch` compares the sequences.
 - **Cost:** One more lookup for each listed loss.
-- **Test:** `test_lost_delete_is_superseded_by_following_put` in `tools/regressions/test_loss_runbook.py`.
+- **Test:** `test_lost_delete_is_superseded_by_following_put` in `tools/regressions/repair/test_loss_runbook.py`.

@@ -5,4 +5,4 @@
 - **Cause:** `record_added_members` recorded an addition that had no second copy, and the next start treated it as configured.
 - **Fix:** The file keeps its previous state for a member while no peer has reported a change of it that this replica wrote. That also covers the opposite fault, in which a lost removal deleted a member from the file.
 - **Cost:** About 100 bytes of RAM for each member change.
-- **Test:** The second and third tests of `tools/regressions/test_added_members_file.py`.
+- **Test:** The second and third tests of `tools/regressions/membership/test_added_members_file.py`.

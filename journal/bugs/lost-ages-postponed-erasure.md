@@ -10,4 +10,4 @@
 
 **Cost.** Two more syncs every 2 s.
 
-**Test.** `test_corrupt_ages_files_do_not_postpone_erasure` in `tools/regressions/test_erasure_deadline.py`.
+**Test.** `test_corrupt_ages_files_do_not_postpone_erasure` in `tools/regressions/erasure/test_erasure_deadline.py`.

@@ -12,8 +12,8 @@
 
 **Still open.** A removal whose header is illegible on every member is undone. A reviewer, a model, objected that the guarantees listed this as a limit, and was right: refusing all reads and created keys after any loss without a name would keep the promise.
 That was not built, because such losses also follow a single unreadable sector or a forced removal, and each would stop the cluster until an operator acts. A narrower fix needs a second record of each unflushed removal outside its segment.
-`test_memory_stays_unreadable_after_illegible_loss_of_its_delete` in `tools/regressions/test_loss_handling.py` is expected to fail.
+`test_memory_stays_unreadable_after_illegible_loss_of_its_delete` in `tools/regressions/repair/test_loss_handling.py` is expected to fail.
 
 **Cost.** An assistant's reads stop until an operator acts. If only a peer can read the name, a replica serves until that peer's record arrives.
 
-**Test.** `test_memory_stays_unreadable_after_its_removal_is_lost` and `test_key_stays_invalid_after_its_revocation_is_lost` in `tools/regressions/test_last_copy.py`.
+**Test.** `test_memory_stays_unreadable_after_its_removal_is_lost` and `test_key_stays_invalid_after_its_revocation_is_lost` in `tools/regressions/repair/test_last_copy.py`.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Test.** `test_put_is_recovered_after_loss_of_its_successor` in `tools/regressions/test_loss_repair.py`.
+**Test.** `test_put_is_recovered_after_loss_of_its_successor` in `tools/regressions/repair/test_loss_repair.py`.

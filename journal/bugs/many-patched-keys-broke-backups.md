@@ -10,4 +10,4 @@
 
 **Cost.** Six more bytes of temporary space for each entry.
 
-**Test.** The first test of `tools/regressions/test_large_command_inputs.py`.
+**Test.** The first test of `tools/regressions/commands/test_large_command_inputs.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None is known, since `rmcp` already held the unwritten responses in memory.
 
-**Test.** `tools/regressions/test_mcp_slow_reader.py`.
+**Test.** `tools/regressions/adapters/test_mcp_slow_reader.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The transport applied the line limit of requests to responses. `rmcp` ignores a message that it cannot parse.
 - **Fix:** Responses have no line limit, and the transport replaces arguments that cannot be parsed with their error.
 - **Cost:** None.
-- **Test:** The last two tests of `tools/regressions/test_mcp_calls.py`.
+- **Test:** The last two tests of `tools/regressions/adapters/test_mcp_calls.py`.

@@ -5,4 +5,4 @@
 - **Cause:** That version requires batches. `rmcp` offers every version that it knows, and implements none.
 - **Fix:** The server does not offer that version, and answers a request for it with 2024-11-05. `rmcp` would answer with its newest one, which such a host cannot know.
 - **Cost:** A host that supports only 2025-03-26 disconnects.
-- **Test:** `test_mcp_server_selects_version_without_batches` in `tools/regressions/test_protocol_limits.py`.
+- **Test:** `test_mcp_server_selects_version_without_batches` in `tools/regressions/security/test_protocol_limits.py`.

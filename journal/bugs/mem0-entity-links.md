@@ -11,4 +11,4 @@
 - **Second fix:** A second tester found that concurrent deletes of all linked memories leave the entity without a link, because each sees another link. A removal now reads the entity again after its patch, and deletes it if no link is left. That cannot see a patch in another region, so every list and search of entities also omits and deletes those without a link. Waiting for all members before the second read was rejected: it adds 250 ms to each delete, and does not help in a partition.
 - **Third fix:** Since [ETags are exact](../conditional-writes.md) between connected members, the link and the entity's delete both carry one. If the entity is gone, or two members are unreached after the link, the add also stores the link in a new entity record, whose name it embeds itself.
   That costs a round trip to the farthest member and one search for each link, and one record for each link that is added in a partition. mem0 takes the greatest boost of a memory, so a second record of one name does not count twice.
-- **Test:** The tests of links in `tools/regressions/test_mem0_concurrency.py`. The last three cover the third fix. `list_links` now joins the records of one name.
+- **Test:** The tests of links in `tools/regressions/adapters/test_mem0_concurrency.py`. The last three cover the third fix. `list_links` now joins the records of one name.

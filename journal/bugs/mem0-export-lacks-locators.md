@@ -7,4 +7,4 @@
 - **Rejected:** The opposite order loses the locator of a memory that is deleted during the export. One snapshot for a collection needs all of it in `TMPDIR`, and a memory can still arrive on a replica before its locator.
   The adapter cannot look for an id without its locator, because no filter tests ids.
 - **Cost:** The command knows the adapter's layout. A derived locator is outside the export's order and its assistant's snapshot. Each mem0 record takes a read and a write of that file.
-- **Test:** The last two tests of `tools/regressions/test_adapter_data.py`.
+- **Test:** The last two tests of `tools/regressions/adapters/test_adapter_data.py`.

@@ -5,4 +5,4 @@
 - **Cause:** mem0 passes the whole payload and a new vector, so the adapter inferred the fields from differences.
 - **Fix:** `register_provider` wraps `update`, which tells the store the caller's keys. The hash is derived from the text on reading.
 - **Cost:** An update of metadata no longer stores the vector of a new model.
-- **Test:** The three tests that call `update_across_partition` in `tools/regressions/test_mem0_concurrency.py`.
+- **Test:** The three tests that call `update_across_partition` in `tools/regressions/adapters/test_mem0_concurrency.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Member changes, loss records and acceptances from peers can use the last bytes of the reserve.
 
-**Test.** `test_delete_succeeds_on_full_peer_after_addition` in `tools/regressions/test_member_changes.py`.
+**Test.** `test_delete_succeeds_on_full_peer_after_addition` in `tools/regressions/membership/test_member_changes.py`.

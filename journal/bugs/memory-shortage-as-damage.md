@@ -12,4 +12,4 @@ A temporary `EIO` on every copy has [its own fix](read-error-destroyed-last-copy
 
 **Cost.** A thread that reads waits as long as the shortage lasts, and logs a warning every 250 ms.
 
-**Test.** `tools/regressions/test_memory_shortage.py`.
+**Test.** `tools/regressions/resources/test_memory_shortage.py`.

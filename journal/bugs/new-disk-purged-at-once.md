@@ -10,4 +10,4 @@
 
 **Cost.** A directory of an older release that never finished a purge waits one more interval.
 
-**Test.** `test_restore_keeps_origin_of_merged_memory` in `tools/regressions/test_restored_content.py`.
+**Test.** `test_restore_keeps_origin_of_merged_memory` in `tools/regressions/backup/test_restored_content.py`.

@@ -12,4 +12,4 @@ Judging entries by their timestamps would have refused valid logs on hosts with 
 
 **Cost.** `replica.toml` has the new key `has_restore_marker`. Clusters that earlier releases restored have neither, and are not protected.
 
-**Test.** `tools/regressions/test_restored_data_directories.py`.
+**Test.** `tools/regressions/backup/test_restored_data_directories.py`.

@@ -12,4 +12,4 @@ Requiring one connected peer in a region of one replica was tried and undone: it
 
 **Cost.** A moved directory needs a ready peer or all members at its first start.
 
-**Test.** `test_copied_data_directories_are_no_regional_majority` in `tools/regressions/test_readiness.py`.
+**Test.** `test_copied_data_directories_are_no_regional_majority` in `tools/regressions/membership/test_readiness.py`.

@@ -6,4 +6,4 @@
 - **Fix:** The limit exists because a refusal can wait 500 ms for a token. So a forwarder now stops only after three answers and one second.
 - **Rejected:** Counting only `behind_token` would let other slow refusals, such as a repeat's wait of 2 s for the members, add up over all members.
 - **Cost:** A request to a shard that refuses everything gets one quick refusal from each member, instead of three in all.
-- **Test:** `test_forwarder_passes_a_whole_region_that_refuses_writes` in `tools/regressions/test_shard_faults.py`.
+- **Test:** `test_forwarder_passes_a_whole_region_that_refuses_writes` in `tools/regressions/shards/test_shard_faults.py`.

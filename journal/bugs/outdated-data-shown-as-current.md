@@ -10,4 +10,4 @@
 
 **Cost.** A trace that was open in the console stayed until the next query, which [a later fix](console-kept-erased-text.md) changed.
 
-**Test.** `tools/console/tests/test_misleading_views.py`, and `test_current_version_in_trace_equals_merged_memory` in `tools/regressions/test_conflict_reports.py`.
+**Test.** `tools/console/tests/test_misleading_views.py`, and `test_current_version_in_trace_equals_merged_memory` in `tools/regressions/conflicts/test_conflict_reports.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None. The ranges are constants in `tools/testkit/src/ports.rs` and `tools/blackbox/harness/cluster.py`.
+**Test.** None. The ranges are constants in `tools/testkit/src/ports.rs` and `tools/harness/cluster.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** The second test of `tools/regressions/test_large_command_inputs.py`.
+**Test.** The second test of `tools/regressions/commands/test_large_command_inputs.py`.

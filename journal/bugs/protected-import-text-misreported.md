@@ -10,4 +10,4 @@
   The other three concerned updates of the embeddings of two different imports. The checker ordered them by time, but they order by their texts, as the merge does.
 - **Open:** Two imports can be [reported as lost to each other](imports-lose-to-each-other.md), and an [added text is still misreported](added-text-misreported-against-import.md).
 - **Cost:** Conflict detection makes one more lookup for each imported text. This was not measured.
-- **Test:** `an_imported_text_is_reported_as_lost_after_an_update_of_its_embedding` and `a_replacing_import_whose_text_is_protected_has_not_lost_it` in the simulator's `conflict_reports.rs`. The C5 checker follows the new order. `test_embedding_update_loses_with_its_imported_text` in `tools/regressions/test_import_reports.py` compares the reports with the memory.
+- **Test:** `an_imported_text_is_reported_as_lost_after_an_update_of_its_embedding` and `a_replacing_import_whose_text_is_protected_has_not_lost_it` in the simulator's `conflict_reports.rs`. The C5 checker follows the new order. `test_embedding_update_loses_with_its_imported_text` in `tools/regressions/conflicts/test_import_reports.py` compares the reports with the memory.

@@ -11,4 +11,4 @@ Bounding a job by all of its input would also have stopped the joining of segmen
 
 **Cost.** A purge leaves small segments, which a later pass joins.
 
-**Test.** `tools/regressions/test_segment_sizes.py`. The run of 4 GiB was not repeated.
+**Test.** `tools/regressions/erasure/test_segment_sizes.py`. The run of 4 GiB was not repeated.

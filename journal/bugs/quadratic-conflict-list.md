@@ -10,4 +10,4 @@
 
 **Cost.** A change to what `find_loss` reads must keep `group_ids_by_position` complete.
 
-**Test.** `test_conflict_list_is_cheap_for_memory_with_many_patched_keys` in `tools/regressions/test_request_cpu_time.py`. The simulator compares the reports with its model.
+**Test.** `test_conflict_list_is_cheap_for_memory_with_many_patched_keys` in `tools/regressions/resources/test_request_cpu_time.py`. The simulator compares the reports with its model.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_search_is_cheap_after_patches_on_both_sides_of_partition` in `tools/regressions/test_request_cpu_time.py`.
+**Test.** `test_search_is_cheap_after_patches_on_both_sides_of_partition` in `tools/regressions/resources/test_request_cpu_time.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A key whose time is below the latest checkpoint's is refused. With a constant lifetime, such a key has always expired anyway.
 
-**Test.** `test_a_longer_history_retention_admits_no_attempt_below_a_dropped_delete` in `tools/regressions/test_tombstone_retention.py`. Before the fix, the repeat got 200.
+**Test.** `test_a_longer_history_retention_admits_no_attempt_below_a_dropped_delete` in `tools/regressions/erasure/test_tombstone_retention.py`. Before the fix, the repeat got 200.

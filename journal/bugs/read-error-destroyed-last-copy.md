@@ -12,4 +12,4 @@
 
 **Cost.** The file holds dead content, so it stays for at most a quarter of the erasure deadline, and delays the confirmation of a requested purge until the losses are accepted.
 
-**Test.** `test_entry_returns_after_temporary_read_error` in `tools/regressions/test_last_copy.py`, and `test_temporary_io_errors_on_all_replicas_lose_no_memory` in `tools/regressions/test_damage_handling.py`.
+**Test.** `test_entry_returns_after_temporary_read_error` in `tools/regressions/repair/test_last_copy.py`, and `test_temporary_io_errors_on_all_replicas_lose_no_memory` in `tools/regressions/repair/test_damage_handling.py`.

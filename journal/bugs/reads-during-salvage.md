@@ -11,4 +11,4 @@ It stays ready, because its only peer needs it for second copies. A torn write w
 
 **Cost.** Those refusals last until the missing member returns or is removed.
 
-**Test.** `test_replica_with_salvaged_delete_refuses_reads_and_takes_puts` in `tools/regressions/test_readiness.py`.
+**Test.** `test_replica_with_salvaged_delete_refuses_reads_and_takes_puts` in `tools/regressions/membership/test_readiness.py`.

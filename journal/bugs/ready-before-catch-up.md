@@ -11,4 +11,4 @@ Only progress renews the wait. A permanent target was rejected, because a region
 
 **Cost.** A start takes up to 10 s if a member is silent instead of refusing connections.
 
-**Test.** The first two tests of `tools/regressions/test_readiness.py`, and the simulator's `readiness.rs`. Its R4 checker now covers closed links.
+**Test.** The first two tests of `tools/regressions/membership/test_readiness.py`, and the simulator's `readiness.rs`. Its R4 checker now covers closed links.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_recovered_update_keeps_concurrent_patch`, `test_update_during_recovery_is_refused_or_survives` and `test_recovered_put_stays_below_delete_of_same_batch` in `tools/regressions/test_loss_repair.py`.
+**Test.** `test_recovered_update_keeps_concurrent_patch`, `test_update_during_recovery_is_refused_or_survives` and `test_recovered_put_stays_below_delete_of_same_batch` in `tools/regressions/repair/test_loss_repair.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It now does, at no cost.
 
-**Test.** `tools/regressions/test_release_archive.py`.
+**Test.** `tools/regressions/commands/test_release_archive.py`.

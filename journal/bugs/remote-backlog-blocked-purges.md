@@ -10,4 +10,4 @@
 
 **Cost.** The slow region falls further behind by these updates, and stops serving if it applies nothing for 50 s.
 
-**Test.** `test_stalled_region_does_not_block_purge_in_other_region` in `tools/regressions/test_stalled_index.py`.
+**Test.** `test_stalled_region_does_not_block_purge_in_other_region` in `tools/regressions/resources/test_stalled_index.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_delete_by_filter_and_erase_read_large_assistant_in_parts` in `tools/regressions/test_memory_bounds.py`.
+**Test.** `test_delete_by_filter_and_erase_read_large_assistant_in_parts` in `tools/regressions/resources/test_memory_bounds.py`.

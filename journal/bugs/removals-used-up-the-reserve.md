@@ -13,4 +13,4 @@ Removals that hide nothing have a quota while the peers are full, because a hear
 
 **Cost.** A large deletion on full disks alternates with `compact`.
 
-**Test.** `tools/regressions/test_disk_exhaustion.py`.
+**Test.** `tools/regressions/resources/test_disk_exhaustion.py`.

@@ -14,4 +14,4 @@
 
 **Cost.** Two rounds of requests for each such loss at each start.
 
-**Test.** `test_replicas_agree_after_loss_behind_removed_version` in `tools/regressions/test_lost_successor.py`. Its illegible case is expected to fail.
+**Test.** `test_replicas_agree_after_loss_behind_removed_version` in `tools/regressions/repair/test_lost_successor.py`. Its illegible case is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** One more tombstone for such a memory.
 
-**Test.** `test_exported_deletions_include_delete_before_lost_put` in `tools/regressions/test_loss_repair.py`.
+**Test.** `test_exported_deletions_include_delete_before_lost_put` in `tools/regressions/repair/test_loss_repair.py`.

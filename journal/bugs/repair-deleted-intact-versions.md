@@ -17,4 +17,4 @@ Both histories leave the same bytes, because a skip does not name its memory. A 
 
 **Cost.** Up to one header for each overwritten memory stays until a later pass.
 
-**Test.** `test_repair_keeps_intact_previous_version` and `test_repair_keeps_intact_concurrent_update` in `tools/regressions/test_loss_repair.py`. `test_earlier_of_two_lost_versions_is_reported` in `tools/regressions/test_session_loss_reports.py`.
+**Test.** `test_repair_keeps_intact_previous_version` and `test_repair_keeps_intact_concurrent_update` in `tools/regressions/repair/test_loss_repair.py`. `test_earlier_of_two_lost_versions_is_reported` in `tools/regressions/sessions/test_session_loss_reports.py`.

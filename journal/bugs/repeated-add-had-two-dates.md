@@ -13,4 +13,4 @@ Entries of earlier releases lack the revision, so their memories keep their date
 
 **Cost.** 32 bytes in each such add. The ETag in a repeat's receipt gets 412 once an earlier attempt has arrived. A replica of 0.3.0 still indexes the later date, which the changelog covers.
 
-**Tests.** The tests about a repeated add in `tools/regressions/test_concurrent_creation.py`. The simulator's model requires the earliest date, and that an ETag names one such date.
+**Tests.** The tests about a repeated add in `tools/regressions/writes/test_concurrent_creation.py`. The simulator's model requires the earliest date, and that an ETag names one such date.

@@ -10,4 +10,4 @@
 
 **Cost.** 16 bytes for each origin that some member lacks. A repeat on a replica without those entries gets 504.
 
-**Tests.** `test_repeated_delete_by_filter_waits_for_the_delete_that_it_relied_on` in `tools/regressions/test_late_writes.py`.
+**Tests.** `test_repeated_delete_by_filter_waits_for_the_delete_that_it_relied_on` in `tools/regressions/writes/test_late_writes.py`.

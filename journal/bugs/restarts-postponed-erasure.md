@@ -10,4 +10,4 @@
 
 **Cost.** A restart during that step causes a rebuild, during which searches are exact but slower.
 
-**Test.** `test_erasure_that_takes_longer_than_the_uptime_ends` in `tools/regressions/test_erasure_deadline.py`.
+**Test.** `test_erasure_that_takes_longer_than_the_uptime_ends` in `tools/regressions/erasure/test_erasure_deadline.py`.

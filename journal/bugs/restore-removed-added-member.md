@@ -5,4 +5,4 @@
 - **Cause:** The [check for such removals](forced-removal-discards-writes.md) read only `[[members]]`, and not `replica.members`.
 - **Fix:** The restore and the start read the members through one function, `read_configured_members`.
 - **Cost:** The restore is also refused if `replica.members` still lists a member that the cluster removed while this replica was down. The message says to delete it there. A member that neither file names is not protected.
-- **Test:** `test_restore_refuses_backup_that_removes_added_member` in `tools/regressions/test_added_members_file.py`.
+- **Test:** `test_restore_refuses_backup_that_removes_added_member` in `tools/regressions/membership/test_added_members_file.py`.

@@ -12,4 +12,4 @@ A second tester broke the first attempt twice: one high incarnation let a delete
 
 **Cost.** The commands contact all members, and wait for the replay after a partition. Files that 0.3.0 exported must be exported again.
 
-**Test.** `tools/regressions/test_restored_deletions.py`.
+**Test.** `tools/regressions/backup/test_restored_deletions.py`.

@@ -11,4 +11,4 @@ It first looks for the entries that were declared lost, because their successors
 
 **Cost.** The traces of a restored replica lack the content of dead versions.
 
-**Test.** `test_restored_replica_removes_erased_text` in `tools/regressions/test_restored_content.py`.
+**Test.** `test_restored_replica_removes_erased_text` in `tools/regressions/backup/test_restored_content.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Clients of 0.1.0 cannot write.
 
-**Test.** `test_delayed_put_with_retired_header_does_not_undo_delete` in `tools/regressions/test_protocol_limits.py`.
+**Test.** `test_delayed_put_with_retired_header_does_not_undo_delete` in `tools/regressions/security/test_protocol_limits.py`.

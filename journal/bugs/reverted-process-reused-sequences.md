@@ -16,4 +16,4 @@ A process could also take a new incarnation whenever it has lost all links. It w
 
 **Cost.** A reverted replica with writes in flight needs a refill from an empty disk. A member can stop another with a false heartbeat.
 
-**Test.** `tools/regressions/test_reverted_process.py`, whose second test is expected to fail, and `crates/replica/tests/fuzz/reversion.rs`.
+**Test.** `tools/regressions/membership/test_reverted_process.py`, whose second test is expected to fail, and `crates/replica/tests/fuzz/reversion.rs`.

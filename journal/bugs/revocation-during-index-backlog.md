@@ -12,4 +12,4 @@ At first such a replica still listed the refused key as active, which the black-
 
 **Cost.** A revocation behind waiting entries is in force, but its outcome is `unknown` until a peer has committed them.
 
-**Test.** `tools/regressions/test_revocation_during_backlog.py`, and the simulator's `a_member_change_passes_a_full_backlog`.
+**Test.** `tools/regressions/security/test_revocation_during_backlog.py`, and the simulator's `a_member_change_passes_a_full_backlog`.

@@ -6,4 +6,4 @@
 - **Fix:** The replica keeps applying entries while its reported backlog stops all writes: it has at most one ready peer, that peer reaches no other member than it does, and it lacks at most 20,000 entries.
   A stale replica does not resume that way. Otherwise two exhausted replicas could alternate between staleness and service, and take a backlog in each cycle.
 - **Cost:** Up to 20,000 further ids, or about 600 KB, beyond that level. New API keys pass too.
-- **Test:** `tools/regressions/test_revocation_with_exhausted_ram.py`.
+- **Test:** `tools/regressions/security/test_revocation_with_exhausted_ram.py`.

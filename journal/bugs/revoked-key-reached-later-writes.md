@@ -11,4 +11,4 @@ A check before the submission would not suffice, because a write can wait in the
 
 **Cost.** Each step of a request loads one more atomic flag.
 
-**Test.** The first two tests of `tools/regressions/test_request_guards.py`.
+**Test.** The first two tests of `tools/regressions/security/test_request_guards.py`.

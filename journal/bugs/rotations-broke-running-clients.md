@@ -10,4 +10,4 @@
 
 **Cost.** One check of the file for each connection.
 
-**Tests.** `tools/regressions/test_rotations.py`.
+**Tests.** `tools/regressions/security/test_rotations.py`.

@@ -15,4 +15,4 @@ A tester, a model, then found that a purge which began without a ready peer skip
 
 **Cost.** Each delayed purge reads the salvage files, and needs the space of a copy.
 
-**Test.** `test_torn_write_does_not_stop_purges` and `test_purged_salvage_file_keeps_live_entries_and_names` in `tools/regressions/test_damage_with_member_down.py`. The case `failing` of the former is expected to fail.
+**Test.** `test_torn_write_does_not_stop_purges` and `test_purged_salvage_file_keeps_live_entries_and_names` in `tools/regressions/repair/test_damage_with_member_down.py`. The case `failing` of the former is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** The id of a key that a restore has lost gets that refusal too.
 
-**Test.** `test_a_scoped_admin_can_retry_the_revocation_of_an_unreplicated_key` in `tools/regressions/test_request_guards.py`.
+**Test.** `test_a_scoped_admin_can_retry_the_revocation_of_an_unreplicated_key` in `tools/regressions/security/test_request_guards.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Two reads of procfs for each process of that cgroup.
 
-**Test.** `test_replicas_in_one_cgroup_divide_its_limit` in `tools/regressions/test_memory_limit.py`.
+**Test.** `test_replicas_in_one_cgroup_divide_its_limit` in `tools/regressions/resources/test_memory_limit.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One idle thread.
 
-**Test.** `tools/regressions/test_process_start.py`.
+**Test.** `tools/regressions/membership/test_process_start.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_first_attempt_with_slow_upload_is_accepted` in `tools/regressions/test_protocol_limits.py`.
+**Test.** `test_first_attempt_with_slow_upload_is_accepted` in `tools/regressions/security/test_protocol_limits.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** With that option, a cut-off replica with more entries now precedes a connected one. The command names the members that its source does not reach. If that replica refuses, the operator must choose another with `--replica`.
 
-**Test.** `tools/regressions/test_backup_source.py`.
+**Test.** `tools/regressions/backup/test_backup_source.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a backup reads the log twice.
 
-**Test.** `test_backup_of_lone_survivor_has_all_intact_entries` in `tools/regressions/test_damage_with_member_down.py`.
+**Test.** `test_backup_of_lone_survivor_has_all_intact_entries` in `tools/regressions/repair/test_damage_with_member_down.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more listing of `log/` for each purge.
 
-**Test.** `test_the_temporary_files_of_failed_jobs_are_erased` in `tools/regressions/test_erasure_confirmation.py`.
+**Test.** `test_the_temporary_files_of_failed_jobs_are_erased` in `tools/regressions/erasure/test_erasure_confirmation.py`.

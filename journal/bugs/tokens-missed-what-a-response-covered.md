@@ -10,4 +10,4 @@
 
 **Cost.** These requests, and the updates after them, can wait.
 
-**Tests.** `tools/regressions/test_late_attempts.py`, and `test_update_waits_for_the_winner_of_a_returned_conflict` in `test_session_reads.py`.
+**Tests.** `tools/regressions/writes/test_late_attempts.py`, and `test_update_waits_for_the_winner_of_a_returned_conflict` in `test_session_reads.py`.

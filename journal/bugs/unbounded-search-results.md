@@ -10,4 +10,4 @@
 
 **Cost.** A search that only one at a time would have fitted is refused too, and replicas with different RAM can differ in that.
 
-**Test.** `test_search_whose_results_exceed_the_memory_limit_is_refused` in `tools/regressions/test_memory_limit.py`.
+**Test.** `test_search_whose_results_exceed_the_memory_limit_is_refused` in `tools/regressions/resources/test_memory_limit.py`.

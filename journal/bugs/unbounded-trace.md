@@ -10,4 +10,4 @@
 
 **Cost.** Older versions of a large memory must be read from the pages of the log.
 
-**Test.** `test_trace_of_large_versions_stays_within_request_pool` in `tools/regressions/test_memory_bounds.py`.
+**Test.** `test_trace_of_large_versions_stays_within_request_pool` in `tools/regressions/resources/test_memory_bounds.py`.

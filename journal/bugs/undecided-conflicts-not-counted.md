@@ -7,4 +7,4 @@
 - **Second fix:** A later update can make one of two earlier imports a loser, and only pairs with a new entry were counted. The count now rises by as much as the memory's number of lost writes.
 - **Cost:** Two syncs whenever the set changes, and every 2 s while it is not empty.
 - **Open:** A restart loses the count of the entries that were applied and not yet examined, which are those of the last 250 ms, or of a whole catch-up. Examining them after the start would scan all rows, because the start knows no peer's position. Beyond 1,024 waiting memories, undecided conflicts are not counted. A counter cannot fall, so it keeps a report that a later entry withdraws.
-- **Test:** `tools/regressions/test_conflict_counter.py`, and `an_import_that_loses_through_a_later_update_is_counted` in the simulator's `conflict_reports.rs`.
+- **Test:** `tools/regressions/conflicts/test_conflict_counter.py`, and `an_import_that_loses_through_a_later_update_is_counted` in the simulator's `conflict_reports.rs`.

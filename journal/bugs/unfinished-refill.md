@@ -14,4 +14,4 @@ A new member has lost nothing, and must be able to replace a dead one. So each r
 So does the removal of a dead member if all other members restart between the addition of its replacement and the end of that catch-up, or if it stops between the two.
 That refusal is necessary. A member that was heard after the addition may since have been cut off together with an earlier disk of the replacement, and the two may have acknowledged writes. No message or file of the others differs in that case.
 
-**Test.** `test_refill_waits_for_the_holder_of_the_last_copy` in `tools/regressions/test_readiness.py`, and `an_old_member_that_stops_after_the_addition_of_its_replacement_must_return_or_be_forced` in the simulator.
+**Test.** `test_refill_waits_for_the_holder_of_the_last_copy` in `tools/regressions/membership/test_readiness.py`, and `an_old_member_that_stops_after_the_addition_of_its_replacement_must_return_or_be_forced` in the simulator.

@@ -10,4 +10,4 @@
 
 **Cost.** An update of such an id fails until the caller repeats the write, or puts or deletes the id, for at most an hour.
 
-**Test.** `test_update_creates_no_match_of_an_earlier_filter_delete` in `tools/regressions/test_unresolved_puts.py`, and `unknown_put_is_not_repeated_after_a_delete_by_filter` in `crates/client/tests/client/unresolved.rs`.
+**Test.** `test_update_creates_no_match_of_an_earlier_filter_delete` in `tools/regressions/sessions/test_unresolved_puts.py`, and `unknown_put_is_not_repeated_after_a_delete_by_filter` in `crates/client/tests/client/unresolved.rs`.

@@ -14,4 +14,4 @@ A timeout was rejected, because it cannot distinguish a corrupt entry from a slo
 
 **Related.** A corrupt entry of the holder's running origin also stopped the writes of created keys, which has [its own fix](corrupt-entry-blocked-own-origin.md).
 
-**Test.** `test_corrupt_entry_does_not_keep_restarted_peer_out_of_service` in `tools/regressions/test_damage_with_member_down.py`.
+**Test.** `test_corrupt_entry_does_not_keep_restarted_peer_out_of_service` in `tools/regressions/repair/test_damage_with_member_down.py`.

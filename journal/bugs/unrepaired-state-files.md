@@ -12,4 +12,4 @@ The other files need nothing: `ages` and `ages-copy` are rewritten periodically,
 
 **Cost.** That start reads the whole log.
 
-**Test.** `test_scrub_repairs_state_file` and the case `flushed` of `test_later_update_does_not_expose_half_of_batch` in `tools/regressions/test_batch_visibility.py`.
+**Test.** `test_scrub_repairs_state_file` and the case `flushed` of `test_later_update_does_not_expose_half_of_batch` in `tools/regressions/writes/test_batch_visibility.py`.

@@ -13,5 +13,5 @@ An acceptance of the loss at first ended the checks for such updates, so one tha
 **Cost.** A declaration takes about 0.5 s longer. Reads miss a late update from its arrival until its merge, about 250 ms.
 Refusing those reads was designed, but not built. The merge needs all members, so the refusal would stop an assistant's reads for a whole partition, and it would need a record of the unmerged updates that survives a restart.
 
-**Test.** `test_update_during_repair_is_refused_or_survives` and `test_update_survives_while_its_holders_await_repairs` in `tools/regressions/test_loss_repair.py`. The latter's case `is_immediate` shows the reads that miss the update, and is expected to fail.
+**Test.** `test_update_during_repair_is_refused_or_survives` and `test_update_survives_while_its_holders_await_repairs` in `tools/regressions/repair/test_loss_repair.py`. The latter's case `is_immediate` shows the reads that miss the update, and is expected to fail.
 `an_update_behind_a_lost_entry_survives_an_early_acceptance` in the simulator.

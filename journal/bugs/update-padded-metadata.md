@@ -10,4 +10,4 @@
 
 **Cost.** An update that indents oversized metadata, or escapes more of its keys, is refused.
 
-**Test.** `test_update_cannot_exceed_metadata_limit` in `tools/regressions/test_memory_bounds.py`.
+**Test.** `test_update_cannot_exceed_metadata_limit` in `tools/regressions/resources/test_memory_bounds.py`.

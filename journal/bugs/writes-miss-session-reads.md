@@ -25,4 +25,4 @@ The list is emptied once all members hold the session's writes and reads. An exp
 
 **Cost.** After a failover, more requests wait or get `behind_token`. A token can have about 1,400 characters of reads while a member is unreachable.
 
-**Tests.** `tools/regressions/test_session_reads.py`, and `an_update_waits_for_reads_from_more_origins_than_a_token_lists` in the simulator, whose `c2_supersession.rs` now requires that the replica of an update held what its session saw.
+**Tests.** `tools/regressions/sessions/test_session_reads.py`, and `an_update_waits_for_reads_from_more_origins_than_a_token_lists` in the simulator, whose `c2_supersession.rs` now requires that the replica of an update held what its session saw.

@@ -11,4 +11,4 @@ A lower threshold was rejected, because the attempts of one request would then s
 
 **Cost.** A start with a wrong clock takes one more round trip. With a lead of 1 to 10 s, dates keep up to 1 s of it, as they did below 1 s.
 
-**Test.** `tools/regressions/test_default_dates.py`. The checkers of the simulator and of the black-box check require the continuous correction.
+**Test.** `tools/regressions/writes/test_default_dates.py`. The checkers of the simulator and of the black-box check require the continuous correction.

@@ -5,4 +5,4 @@
 - **Cause:** `from_corrupt_entry` accepts names that no checksum confirms.
 - **Fix:** An assistant name that ends with a zero byte is illegible, unless the checksum confirms it. A first version lacked that exception, although such a name is valid.
 - **Cost:** None.
-- **Test:** `tools/regressions/test_zeroed_loss_name.py`.
+- **Test:** `tools/regressions/repair/test_zeroed_loss_name.py`.

@@ -9,15 +9,16 @@ import tempfile
 from pathlib import Path
 
 from tools.blackbox.checks.report import check_history
-from tools.blackbox.harness.cluster import DEFAULT_BINARY, Cluster, ClusterOptions
-from tools.blackbox.harness.disk import probe_loop_mounts
-from tools.blackbox.harness.drill import Drill, check_restore
-from tools.blackbox.harness.faults import FaultInjector
-from tools.blackbox.harness.keys import KeyWorkload
-from tools.blackbox.harness.loaded_run import RunOptions, Schedule, record_run
-from tools.blackbox.harness.story import run_story
-from tools.blackbox.harness.workload import READ_WEIGHTS, WRITE_WEIGHTS, Workload, WorkloadOptions
+from tools.blackbox.driver.drill import Drill, check_restore
+from tools.blackbox.driver.faults import FaultInjector
+from tools.blackbox.driver.keys import KeyWorkload
+from tools.blackbox.driver.loaded_run import RunOptions, Schedule, record_run
+from tools.blackbox.driver.story import run_story
+from tools.blackbox.driver.workload import READ_WEIGHTS, WRITE_WEIGHTS, Workload, WorkloadOptions
 from tools.blackbox.operations.catalog import add_operations
+from tools.harness.binary import DEFAULT_BINARY
+from tools.harness.cluster import Cluster, ClusterOptions
+from tools.harness.disk import probe_loop_mounts
 
 
 def parse_arguments() -> argparse.Namespace:

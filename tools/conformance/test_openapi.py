@@ -10,7 +10,7 @@ from pathlib import Path
 import jsonschema
 import pytest
 
-from tools.blackbox.harness.cluster import ClusterOptions, start_cluster
+from tools.harness.cluster import ClusterOptions, start_cluster
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 MEMBERS = "/v1/cluster/members"

@@ -7,9 +7,9 @@ from pathlib import Path
 
 from PIL import Image
 
-from tools.blackbox.harness.cluster import Cluster, ClusterOptions, start_cluster
-from tools.blackbox.harness.workload import Workload, WorkloadOptions
+from tools.blackbox.driver.workload import Workload, WorkloadOptions
 from tools.console.browser import launch_browser, submit_key
+from tools.harness.cluster import Cluster, ClusterOptions, start_cluster
 
 OUTPUT_PATH = Path(__file__).parents[2] / "docs/console.png"
 OPERATION_WEIGHTS = {"search": 60.0, "add": 25.0}

@@ -3,7 +3,7 @@
 import contextlib
 import os
 
-from tools.blackbox.recording import is_covered
+from tools.harness.recording import is_covered
 from tools.regressions.support import ApiClient, kill_replicas, poll_until, run_cli
 
 

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from tools.blackbox.harness.disk import run_command
+from tools.harness.disk import run_command
 
 
 def build_read_fault_prefix(fault_path: Path, error_name: str, path_part: str = "") -> list[str]:

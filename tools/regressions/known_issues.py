@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 
-from tools.blackbox.harness.cluster import ClusterOptions
+from tools.harness.cluster import ClusterOptions
 
 KNOWN_ISSUE_TIMEOUT_S = 4
 

@@ -1,8 +1,8 @@
 """Additions and removals that a replica may refuse. They use the cluster's first replica."""
 
-from tools.blackbox.harness.network import LOOPBACK
-from tools.blackbox.harness.ports import find_free_ports
-from tools.blackbox.harness.replica import Replica
+from tools.harness.network import LOOPBACK
+from tools.harness.ports import find_free_ports
+from tools.harness.replica import Replica
 from tools.regressions.support import ApiClient, poll_until, run_cli
 
 # A step that is still refused after this time counts as safely refused.

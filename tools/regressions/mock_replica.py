@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Callable
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from tools.blackbox.recording import Json
+from tools.harness.recording import Json
 
 
 @contextlib.asynccontextmanager

@@ -10,8 +10,8 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from tools.blackbox.recording import Json
-from tools.regressions.sharded_cluster import NO_RESPONSE, WAIT_TIMEOUT_S, ShardedCluster
+from tools.harness.recording import Json
+from tools.harness.sharded_cluster import NO_RESPONSE, WAIT_TIMEOUT_S, ShardedCluster
 
 EXPECTED_STATUSES = {NO_RESPONSE, 200, 429, 503, 504}
 MAX_LIVE_COUNT = 30

@@ -8,10 +8,10 @@ import time
 import uuid
 from dataclasses import dataclass
 
-from tools.blackbox.harness.cluster import Cluster, ClusterOptions, start_cluster
-from tools.blackbox.harness.session import TIMESTAMPED_KEY_PREFIX
-from tools.blackbox.recording import Json, get_result_code
-from tools.blackbox.tests.scenario import get_binary
+from tools.blackbox.driver.session import TIMESTAMPED_KEY_PREFIX
+from tools.harness.binary import get_binary
+from tools.harness.cluster import Cluster, ClusterOptions, start_cluster
+from tools.harness.recording import Json, get_result_code
 
 ASSISTANT = "ada"
 DIMENSION = 8

@@ -3,10 +3,10 @@
 import asyncio
 import contextlib
 
-from tools.blackbox.harness.ports import reserve_ports
+from tools.harness.ports import reserve_ports
+from tools.harness.sharded_cluster import run_sharded_cluster
 from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.partitions import partition_regions, wait_for_later_time
-from tools.regressions.sharded_cluster import run_sharded_cluster
 from tools.regressions.support import DIMENSION, ApiClient, purge_replicas, run_cluster
 
 

@@ -6,9 +6,9 @@ import uuid
 
 import pytest
 
-from clients.python.tests.local_cluster import start_cluster
 from clients.python.tests.proxies import PROXIES, start_proxy
 from recallstore import Client
+from tools.harness.local_cluster import start_cluster
 
 # The libraries read these variables when they are imported.
 MEM0_DIRECTORY = tempfile.TemporaryDirectory()

@@ -6,7 +6,7 @@ import random
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from clients.python.tests.local_cluster import DIMENSION
+from tools.harness.local_cluster import DIMENSION
 
 TOPICS = [("peanuts", "food"), ("film", "cinema"), ("tea", "drink")]
 

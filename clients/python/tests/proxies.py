@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from tools.blackbox.harness.ports import find_free_ports
+from tools.harness.ports import find_free_ports
 
 # With a trailing slash in `proxy_pass`, nginx forwards the decoded and normalized path.
 PROXIES = ["nginx", "nginx-trailing-slash", "traefik"]

@@ -15,13 +15,13 @@ from mem0 import AsyncMemory, Memory
 
 import recallstore
 from clients.python.tests.interception import build_refusal, intercept_attempts, is_write
-from clients.python.tests.local_cluster import DIMENSION
 from clients.python.tests.test_mem0 import VECTOR, install_scripted_models
 from recallstore import Client, Prefix, RefusedError
 from recallstore._steps import NoResponse, Response
 from recallstore.langchain import RecallVectorStore
 from recallstore.langgraph import RecallStore
 from recallstore.mem0 import RecallMem0Store, register_provider
+from tools.harness.local_cluster import DIMENSION
 
 EMBEDDINGS = DeterministicFakeEmbedding(size=DIMENSION)
 NAMESPACE = ("users", "ada")

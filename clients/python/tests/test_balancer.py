@@ -13,10 +13,10 @@ from pathlib import Path
 
 import pytest
 
-from clients.python.tests.local_cluster import BINARY, start_cluster
 from clients.python.tests.proxies import start_balancer, write_nginx_config
 from recallstore import Client
-from tools.blackbox.harness.ports import find_free_ports
+from tools.harness.local_cluster import BINARY, start_cluster
+from tools.harness.ports import find_free_ports
 
 SHIPPED_FILE = Path(__file__).parents[3] / "deploy/nginx.conf"
 

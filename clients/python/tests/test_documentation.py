@@ -4,8 +4,8 @@ from pathlib import Path
 import pytest
 from langchain_core.embeddings import DeterministicFakeEmbedding
 
-from clients.python.tests.local_cluster import DIMENSION
 from clients.python.tests.test_mem0 import install_scripted_models
+from tools.harness.local_cluster import DIMENSION
 
 
 @pytest.mark.parametrize("path", ["README.md", "docs/python.md", "docs/python-adapters.md"])

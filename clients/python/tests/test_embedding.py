@@ -10,9 +10,9 @@ from mcp import Client as McpClient
 from mcp import StdioServerParameters
 
 from clients.python.tests.embedding_endpoint import embed_texts, start_endpoint
-from clients.python.tests.local_cluster import BINARY, DIMENSION
 from recallstore import Add, AsyncClient, Client, Delete, Put, RefusedError, Update
-from tools.blackbox.harness.ports import find_free_ports
+from tools.harness.local_cluster import BINARY, DIMENSION
+from tools.harness.ports import find_free_ports
 
 
 @pytest.fixture

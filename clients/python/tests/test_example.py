@@ -6,7 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from clients.python.tests.local_cluster import start_cluster
+from tools.harness.local_cluster import start_cluster
 
 
 @contextlib.contextmanager

@@ -15,8 +15,8 @@ import threading
 
 import pytest
 
-from clients.python.tests.local_cluster import start_cluster
 from recallstore import AsyncClient, Client, UnavailableError, UnknownOutcomeError
+from tools.harness.local_cluster import start_cluster
 
 READER_SCRIPT = """
 import sys, recallstore

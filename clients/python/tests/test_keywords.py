@@ -6,13 +6,13 @@ import pytest
 from langchain_core.embeddings import DeterministicFakeEmbedding
 from mem0 import Memory
 
-from clients.python.tests.local_cluster import DIMENSION
 from clients.python.tests.proxies import without_proxies
 from clients.python.tests.test_mem0 import install_scripted_models
 from recallstore import AsyncClient, Prefix, Put, RefusedError
 from recallstore.langchain import RecallVectorStore
 from recallstore.langgraph import RecallStore
 from recallstore.mem0 import register_provider
+from tools.harness.local_cluster import DIMENSION
 
 pytestmark = without_proxies
 

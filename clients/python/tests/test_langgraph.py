@@ -16,10 +16,10 @@ from langgraph.store.base import (
 )
 from langgraph.store.memory import InMemoryStore
 
-from clients.python.tests.local_cluster import DIMENSION
 from clients.python.tests.proxies import PROXIES, without_proxies
 from recallstore import Client, Prefix, Put
 from recallstore.langgraph import RecallStore
+from tools.harness.local_cluster import DIMENSION
 
 INDEX = {"dims": DIMENSION, "embed": DeterministicFakeEmbedding(size=DIMENSION), "fields": ["text"]}
 LABELS = ["a", "ab", "a-b", "ü/%"]

@@ -9,10 +9,10 @@ from mem0 import AsyncMemory, Memory
 from mem0.embeddings.base import EmbeddingBase
 from mem0.utils.factory import EmbedderFactory, LlmFactory
 
-from clients.python.tests.local_cluster import DIMENSION
 from clients.python.tests.proxies import without_proxies
 from recallstore import Client, Prefix, Put, RefusedError
 from recallstore.mem0 import RecallMem0Store, UserErasure, register_provider
+from tools.harness.local_cluster import DIMENSION
 
 VECTOR = [1.0] * DIMENSION
 

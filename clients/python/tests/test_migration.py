@@ -15,10 +15,10 @@ import pytest
 from mem0 import Memory
 from qdrant_client import QdrantClient, models
 
-from clients.python.tests.local_cluster import BINARY, DIMENSION
 from clients.python.tests.test_mem0 import _scripted_entities, install_scripted_models  # noqa: F401
 from recallstore import Client
-from tools.blackbox.harness.ports import find_free_ports
+from tools.harness.local_cluster import BINARY, DIMENSION
+from tools.harness.ports import find_free_ports
 
 GUIDE = (Path(__file__).parents[3] / "docs/migration.md").read_text()
 TEXTS = ["C:\\new", "two\nlines\tand a tab", 'a "quote"', "東京 🍕", "\\N"]

@@ -14,7 +14,6 @@ from clients.python.tests.interception import (
     is_write,
     redirect_attempt,
 )
-from clients.python.tests.local_cluster import BINARY, DIMENSION
 from recallstore import (
     Client,
     EntryId,
@@ -28,7 +27,8 @@ from recallstore._steps import NoResponse
 from recallstore.langchain import RecallVectorStore
 from recallstore.langgraph import RecallStore
 from recallstore.mem0 import RecallMem0Store, UserErasure
-from tools.blackbox.harness.cluster import ClusterOptions, start_cluster
+from tools.harness.cluster import ClusterOptions, start_cluster
+from tools.harness.local_cluster import BINARY, DIMENSION
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 

@@ -7,9 +7,9 @@ import pytest
 from mcp import Client as McpClient
 from mcp import StdioServerParameters
 
-from clients.python.tests.local_cluster import BINARY, DIMENSION
 from recallstore import Client, RefusedError
 from tools.conformance.test_mcp import call_tool, list_texts
+from tools.harness.local_cluster import BINARY, DIMENSION
 
 NEIGHBOR = "bob"
 NAMES = [

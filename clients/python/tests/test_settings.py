@@ -2,8 +2,8 @@ import subprocess
 
 import pytest
 
-from clients.python.tests.local_cluster import BINARY
 from recallstore import Client, RefusedError
+from tools.harness.local_cluster import BINARY
 
 URL = "http://127.0.0.1:1"
 

@@ -16,7 +16,6 @@ from langchain_core.embeddings import DeterministicFakeEmbedding
 from mem0 import Memory
 
 from clients.python.tests.interception import build_refusal, intercept_attempts, is_write
-from clients.python.tests.local_cluster import BINARY, DIMENSION, start_cluster
 from clients.python.tests.test_mem0 import install_scripted_models
 from recallstore import Client, Prefix, RefusedError
 from recallstore._steps import NoResponse, Response
@@ -24,6 +23,7 @@ from recallstore._token import MAX_TOKEN_BYTES, SessionToken, get_shard_id, sele
 from recallstore.langchain import RecallVectorStore
 from recallstore.langgraph import RecallStore
 from recallstore.mem0 import RecallMem0Store, register_provider
+from tools.harness.local_cluster import BINARY, DIMENSION, start_cluster
 
 # They divide the mem0 collection `app` in three, and the LangGraph store `store` in two.
 BOUNDARIES = ["mem0/app/m", "mem0/app/memories/user_id/m", "store.m", "\ufef5"]

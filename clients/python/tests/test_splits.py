@@ -6,9 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from clients.python.tests.interception import intercept_attempts, is_write
-from clients.python.tests.local_cluster import start_cluster
 from recallstore import Client, Prefix
 from recallstore._steps import NoResponse
+from tools.harness.local_cluster import start_cluster
 
 # In UTF-16 order, the emoji would precede the boundary.
 BOUNDARY = "t/\ufef5"

@@ -7,7 +7,7 @@ from pathlib import Path
 from subprocess import PIPE
 
 from clients.python.tests.proxies import start_balancer
-from tools.blackbox.harness.cluster import ClusterOptions, start_cluster
+from tools.harness.cluster import ClusterOptions, start_cluster
 
 SCRIPT = Path(__file__).parents[1] / "build/history.js"
 OPTIONS = ClusterOptions(region_count=2, replicas_per_region=2, dimension=16, region_delay_s=0.01)

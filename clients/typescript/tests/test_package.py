@@ -12,8 +12,8 @@ from pathlib import Path
 
 import pytest
 
-from clients.python.tests.local_cluster import start_cluster
 from clients.python.tests.proxies import start_balancer
+from tools.harness.local_cluster import start_cluster
 
 PACKAGE = Path(__file__).parents[1]
 ROOT = PACKAGE.parents[1]

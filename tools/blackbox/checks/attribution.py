@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from tools.blackbox.checks.clocks import Clocks
 from tools.blackbox.checks.events import Attempt, Entry, EntryId
 from tools.blackbox.checks.fields import Change, apply_operation
-from tools.blackbox.recording import Json, Outcome, get_replica_name
+from tools.harness.recording import Json, Outcome, get_replica_name
 
 # A delete by filter that has an opaque key and no match logs a delete of this id.
 NO_MATCH_ID = "$no-match-5f0c1b7e9a3d4c62"

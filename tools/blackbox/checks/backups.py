@@ -8,7 +8,7 @@ from tools.blackbox.checks.history import ClusterHistory, TenantHistory
 from tools.blackbox.checks.model import Version, list_entries_at, list_versions_at
 from tools.blackbox.checks.reads import find_changed_ids
 from tools.blackbox.checks.versions import verify_times
-from tools.blackbox.recording import Watermark, is_covered
+from tools.harness.recording import Watermark, is_covered
 
 
 def check_backup_summaries(history: ClusterHistory) -> Iterator[str]:

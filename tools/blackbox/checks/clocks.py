@@ -8,7 +8,7 @@ import bisect
 import itertools
 from collections import defaultdict
 
-from tools.blackbox.recording import Json
+from tools.harness.recording import Json
 
 SECOND_NS = 10**9
 # The host's wall and monotonic clocks drift, and are not read at one instant.

@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from tools.blackbox.checks.history import ClusterHistory
-from tools.blackbox.recording import get_replica_name
+from tools.harness.recording import get_replica_name
 
 CONVERGENCE_LIMIT_S = 60
 UNSEEN = -1

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from tools.blackbox.checks.events import Attempt
 from tools.blackbox.checks.history import ClusterHistory, TenantHistory
-from tools.blackbox.recording import Outcome
+from tools.harness.recording import Outcome
 
 RECONNECT_S = 2.5
 """How long after the end of a fault its links may still be closed."""

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from tools.blackbox.checks.events import Entry, Sequences
 from tools.blackbox.checks.history import ClusterHistory, TenantHistory
 from tools.blackbox.checks.model import list_versions_at
-from tools.blackbox.recording import TEXT_MARKER_SUFFIX, Json, Outcome
+from tools.harness.recording import TEXT_MARKER_SUFFIX, Json, Outcome
 
 TEXT_MARKER_PATTERN = re.compile(r"Note (\S+) on ")
 

@@ -10,7 +10,7 @@ import orjson
 from numpy.typing import NDArray
 
 from tools.blackbox.checks.fields import Change, State
-from tools.blackbox.recording import Json, Outcome, Watermark, classify_outcome
+from tools.harness.recording import Json, Outcome, Watermark, classify_outcome
 
 EntryId = tuple[str, int]
 """An origin and a sequence."""

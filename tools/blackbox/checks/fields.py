@@ -4,7 +4,7 @@ import functools
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from tools.blackbox.recording import Json
+from tools.harness.recording import Json
 
 
 @dataclass(frozen=True, slots=True)

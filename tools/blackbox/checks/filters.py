@@ -5,7 +5,7 @@ import unicodedata
 from collections.abc import Iterator
 from typing import Any
 
-from tools.blackbox.recording import Json
+from tools.harness.recording import Json
 
 COSTLY_CONDITION_LIMIT = 32
 COMPARISONS = {

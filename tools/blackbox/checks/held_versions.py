@@ -14,7 +14,7 @@ from tools.blackbox.checks.inference import get_expected_body, get_held_watermar
 from tools.blackbox.checks.model import build_models, get_recorded_watermark, list_entries_at
 from tools.blackbox.checks.ordering import find_erase_survivors, verify_supersession
 from tools.blackbox.checks.positions import KEY_PREFIX, list_written_fields
-from tools.blackbox.recording import Outcome
+from tools.harness.recording import Outcome
 
 
 class VersionIndex:

@@ -22,7 +22,7 @@ from tools.blackbox.checks.events import (
 from tools.blackbox.checks.filters import COSTLY_CONDITION_LIMIT, count_costly_conditions
 from tools.blackbox.checks.inference import infer_states
 from tools.blackbox.checks.positions import KEY_PREFIX
-from tools.blackbox.recording import (
+from tools.harness.recording import (
     Json,
     Outcome,
     classify_outcome,

@@ -12,7 +12,7 @@ import numpy as np
 
 from tools.blackbox.checks.events import Entry, OriginTable, Sequences
 from tools.blackbox.checks.fields import Change, State, apply_operation
-from tools.blackbox.recording import Json
+from tools.harness.recording import Json
 
 MetadataKeys = frozenset[tuple[str, Change]]
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from tools.blackbox.checks.history import ClusterHistory
 from tools.blackbox.checks.writes import EXPECTED_ERRORS, is_documented_error
-from tools.blackbox.recording import ROLES, Json, get_result_code, is_covered
+from tools.harness.recording import ROLES, Json, get_result_code, is_covered
 
 # These statuses depend on the stored data, so the request has passed authorization.
 AUTHORIZED_STATUSES = {200, 404, 412, 422}

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from tools.blackbox.checks.events import Request
 from tools.blackbox.checks.history import ClusterHistory, TenantHistory
 from tools.blackbox.checks.writes import EXPECTED_ERRORS, is_documented_error
-from tools.blackbox.recording import Json
+from tools.harness.recording import Json
 
 
 def describe_change(event: Json) -> str:

@@ -20,7 +20,7 @@ from tools.blackbox.checks.keywords import KeywordScorer, count_terms
 from tools.blackbox.checks.model import AssistantModel, Version, replay_reads
 from tools.blackbox.checks.versions import list_update_times
 from tools.blackbox.embeddings import generate_embedding
-from tools.blackbox.recording import Json, get_replica_name
+from tools.harness.recording import Json, get_replica_name
 
 # The model sums in f64 as the product does, but in another order.
 SCORE_TOLERANCE = 1e-13

@@ -13,7 +13,7 @@ from pathlib import Path
 from tools.blackbox.checks.history import ClusterHistory, TenantHistory
 from tools.blackbox.checks.model import count_final_rows
 from tools.blackbox.checks.promises import PROMISES
-from tools.blackbox.recording import (
+from tools.harness.recording import (
     CONTROL_STREAM,
     KEY_STREAM,
     LOG_STREAM,

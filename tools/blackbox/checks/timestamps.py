@@ -9,7 +9,7 @@ import numpy as np
 
 from tools.blackbox.checks.events import Attempt, Entry
 from tools.blackbox.checks.history import ClusterHistory, TenantHistory
-from tools.blackbox.recording import CLOCK_BOUND_NS, Outcome, parse_token_timestamp
+from tools.harness.recording import CLOCK_BOUND_NS, Outcome, parse_token_timestamp
 
 AGREEMENT_TOLERANCE_NS = 250_000_000
 

@@ -13,7 +13,7 @@ from tools.blackbox.checks.inference import get_held_watermark
 from tools.blackbox.checks.model import Version, replay_reads
 from tools.blackbox.checks.writes import group_attempts
 from tools.blackbox.embeddings import generate_embedding
-from tools.blackbox.recording import get_replica_name
+from tools.harness.recording import get_replica_name
 
 
 @functools.lru_cache(maxsize=1)

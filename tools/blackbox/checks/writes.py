@@ -9,7 +9,7 @@ from tools.blackbox.checks.attribution import NO_MATCH_ID, matches_request
 from tools.blackbox.checks.events import Attempt, Entry
 from tools.blackbox.checks.history import TenantHistory
 from tools.blackbox.checks.model import list_versions_at
-from tools.blackbox.recording import STEP_LIMIT_NS, Json, Outcome, get_replica_name
+from tools.harness.recording import STEP_LIMIT_NS, Json, Outcome, get_replica_name
 
 # The workload sends only valid requests, so any other error is the product's.
 EXPECTED_ERRORS = {

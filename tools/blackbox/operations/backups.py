@@ -11,13 +11,13 @@ from pathlib import Path
 
 import orjson
 
-from tools.blackbox.harness.cluster import Cluster, start_cluster
-from tools.blackbox.harness.disk import run_command
-from tools.blackbox.harness.faults import FaultInjector
-from tools.blackbox.harness.probes import ASSISTANT, wait_for_write
-from tools.blackbox.harness.replica import Replica
-from tools.blackbox.harness.session import build_route
-from tools.blackbox.recording import Json, get_tenant
+from tools.blackbox.driver.faults import FaultInjector
+from tools.blackbox.driver.probes import ASSISTANT, wait_for_write
+from tools.blackbox.driver.session import build_route
+from tools.harness.cluster import Cluster, start_cluster
+from tools.harness.disk import run_command
+from tools.harness.recording import Json, get_tenant
+from tools.harness.replica import Replica
 
 PAGE_SIZE = 2000
 

@@ -2,7 +2,7 @@
 
 import functools
 
-from tools.blackbox.harness.faults import FaultInjector
+from tools.blackbox.driver.faults import FaultInjector
 from tools.blackbox.operations import disks, maintenance, overload, regions
 from tools.blackbox.operations.backups import Backups
 from tools.blackbox.operations.membership import Membership

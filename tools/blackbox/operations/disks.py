@@ -4,12 +4,12 @@ import asyncio
 import time
 
 from tools.blackbox.checks.disks import STALE_READ_LIMIT_S
-from tools.blackbox.harness.cluster import Cluster
-from tools.blackbox.harness.faults import FaultInjector
-from tools.blackbox.harness.probes import LARGE_TEXT_BYTES, try_read, wait_for_write
-from tools.blackbox.harness.replica import Replica
+from tools.blackbox.driver.faults import FaultInjector
+from tools.blackbox.driver.probes import LARGE_TEXT_BYTES, try_read, wait_for_write
 from tools.blackbox.operations.overload import prepare_target, send_until_refused
-from tools.blackbox.recording import Json, Watermark, is_covered
+from tools.harness.cluster import Cluster
+from tools.harness.recording import Json, Watermark, is_covered
+from tools.harness.replica import Replica
 
 
 async def fill_disk(injector: FaultInjector) -> bool:

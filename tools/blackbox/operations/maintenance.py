@@ -3,10 +3,10 @@
 import asyncio
 from collections import defaultdict
 
-from tools.blackbox.harness.cluster import combine_watermarks
-from tools.blackbox.harness.faults import FaultInjector
-from tools.blackbox.harness.file_scan import find_markers
-from tools.blackbox.harness.probes import wait_for_write
+from tools.blackbox.driver.faults import FaultInjector
+from tools.blackbox.driver.probes import wait_for_write
+from tools.harness.cluster import combine_watermarks
+from tools.harness.file_scan import find_markers
 
 AUDIT_PATH = "/v1/cluster/audit"
 

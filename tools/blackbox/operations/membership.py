@@ -11,14 +11,14 @@ import shutil
 import time
 
 from tools.blackbox.checks.members import requires_force
-from tools.blackbox.harness.certificates import issue_certificate
-from tools.blackbox.harness.cluster import SPARE_ENDPOINTS, configure_replica
-from tools.blackbox.harness.faults import FaultInjector, partition_links
-from tools.blackbox.harness.network import LOOPBACK
-from tools.blackbox.harness.ports import find_free_ports
-from tools.blackbox.harness.replica import Replica
-from tools.blackbox.harness.session import Session
-from tools.blackbox.recording import Json
+from tools.blackbox.driver.faults import FaultInjector, partition_links
+from tools.blackbox.driver.session import Session
+from tools.harness.certificates import issue_certificate
+from tools.harness.cluster import SPARE_ENDPOINTS, configure_replica
+from tools.harness.network import LOOPBACK
+from tools.harness.ports import find_free_ports
+from tools.harness.recording import Json
+from tools.harness.replica import Replica
 
 MEMBERS_PATH = "/v1/cluster/members"
 # A drain waits for up to 5 s.

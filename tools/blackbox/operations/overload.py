@@ -5,16 +5,16 @@ import contextlib
 from collections import Counter
 from collections.abc import AsyncIterator
 
-from tools.blackbox.harness.cluster import Cluster
-from tools.blackbox.harness.faults import FaultInjector
-from tools.blackbox.harness.probes import (
+from tools.blackbox.driver.faults import FaultInjector
+from tools.blackbox.driver.probes import (
     LARGE_TEXT_BYTES,
     send_write,
     wait_for_read,
     wait_for_write,
 )
-from tools.blackbox.harness.replica import Replica
-from tools.blackbox.recording import Json
+from tools.harness.cluster import Cluster
+from tools.harness.recording import Json
+from tools.harness.replica import Replica
 
 REFUSAL_COUNT = 10
 # Three times the memory budget of `fill_queue`, which no queue or backlog may exceed.

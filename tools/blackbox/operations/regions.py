@@ -3,8 +3,8 @@
 import asyncio
 import itertools
 
-from tools.blackbox.harness.faults import DETECTION_TIME_S, FaultInjector, partition_links
-from tools.blackbox.harness.probes import wait_for_write
+from tools.blackbox.driver.faults import DETECTION_TIME_S, FaultInjector, partition_links
+from tools.blackbox.driver.probes import wait_for_write
 
 REFILL_STEP_BYTES = 8 << 10
 

@@ -6,11 +6,11 @@ import ssl
 import uuid
 from collections.abc import AsyncIterator
 
-from tools.blackbox.harness.certificates import create_certificate, issue_certificate
-from tools.blackbox.harness.cluster import Cluster
-from tools.blackbox.harness.faults import FaultInjector, partition_links
-from tools.blackbox.harness.network import LOOPBACK
-from tools.blackbox.harness.replica import Replica
+from tools.blackbox.driver.faults import FaultInjector, partition_links
+from tools.harness.certificates import create_certificate, issue_certificate
+from tools.harness.cluster import Cluster
+from tools.harness.network import LOOPBACK
+from tools.harness.replica import Replica
 
 RELOAD_MESSAGE = b"loaded new certificates"
 

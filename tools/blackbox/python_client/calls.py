@@ -6,9 +6,9 @@ from operator import methodcaller
 from typing import Any
 
 from recallstore import Add, AsyncClient, Client, Delete, Prefix, Put, Update
+from tools.blackbox.driver.session import Write
 from tools.blackbox.embeddings import generate_embedding
-from tools.blackbox.harness.session import Write
-from tools.blackbox.recording import Json
+from tools.harness.recording import Json
 
 METHOD_NAMES = {
     "add": "add_memory",

@@ -15,8 +15,8 @@ import orjson
 from recallstore import AsyncClient, Client
 from recallstore._steps import Attempt, NoResponse, Response, Steps, T
 from recallstore._transport import AsyncTransport, BlockingTransport
-from tools.blackbox.harness.session import TIMESTAMPED_KEY_PREFIX
-from tools.blackbox.recording import STATUS_NO_RESPONSE, STATUS_NOT_SENT, Json
+from tools.blackbox.driver.session import TIMESTAMPED_KEY_PREFIX
+from tools.harness.recording import STATUS_NO_RESPONSE, STATUS_NOT_SENT, Json
 
 # Of a delay, and of a lost response, by attempt index.
 FAULT_PROBABILITIES = {0: 0.08, 1: 0.3, 2: 0.15}

@@ -10,10 +10,9 @@ from typing import Any
 import msgspec
 
 import recallstore
-from tools.blackbox.harness.generator import RequestGenerator
-from tools.blackbox.harness.session import Session, Write
-from tools.blackbox.harness.transport import Transport
-from tools.blackbox.harness.workload import Client, Workload, WorkloadOptions
+from tools.blackbox.driver.generator import RequestGenerator
+from tools.blackbox.driver.session import Session, Write
+from tools.blackbox.driver.workload import Client, Workload, WorkloadOptions
 from tools.blackbox.python_client.calls import build_read_call, build_write_call, iterate_results
 from tools.blackbox.python_client.interception import (
     Call,
@@ -21,7 +20,8 @@ from tools.blackbox.python_client.interception import (
     InterceptedClient,
     current_call,
 )
-from tools.blackbox.recording import Json, Outcome, Recorder, classify_outcome, get_tenant
+from tools.harness.recording import Json, Outcome, Recorder, classify_outcome, get_tenant
+from tools.harness.transport import Transport
 
 # All other fields of a recorded success are those that the client returned to its caller.
 UNRETURNED_FIELDS = {"watermark", "next_cursor", "replayed"}

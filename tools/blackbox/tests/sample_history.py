@@ -10,7 +10,7 @@ import numpy as np
 from tools.blackbox.checks.fields import apply_operation
 from tools.blackbox.checks.report import check_history
 from tools.blackbox.embeddings import generate_embedding
-from tools.blackbox.recording import (
+from tools.harness.recording import (
     CONTROL_STREAM,
     KEY_STREAM,
     LOG_STREAM,

@@ -2,20 +2,19 @@
 
 import contextlib
 import itertools
-import os
-from pathlib import Path
 
 import pytest
 
 from tools.blackbox.checks.report import check_history
-from tools.blackbox.harness.cluster import DEFAULT_BINARY, ClusterOptions
-from tools.blackbox.harness.disk import probe_loop_mounts
-from tools.blackbox.harness.faults import partition_links
-from tools.blackbox.harness.generator import RequestGenerator
-from tools.blackbox.harness.observer import observe_cluster
-from tools.blackbox.harness.session import Session, Write
-from tools.blackbox.harness.workload import Workload, WorkloadOptions
-from tools.blackbox.recording import get_result_code
+from tools.blackbox.driver.faults import partition_links
+from tools.blackbox.driver.generator import RequestGenerator
+from tools.blackbox.driver.observer import observe_cluster
+from tools.blackbox.driver.session import Session, Write
+from tools.blackbox.driver.workload import Workload, WorkloadOptions
+from tools.harness.binary import get_binary
+from tools.harness.cluster import ClusterOptions
+from tools.harness.disk import probe_loop_mounts
+from tools.harness.recording import get_result_code
 
 ASSISTANT = "scripted-ada"
 KIB = 1 << 10
@@ -27,10 +26,6 @@ _names = (f"scripted.{index}" for index in itertools.count())
 def require_loop_mounts():
     if reason := probe_loop_mounts():
         pytest.skip(reason)
-
-
-def get_binary():
-    return Path(os.environ.get("RECALLSTORE_BINARY", DEFAULT_BINARY))
 
 
 @contextlib.asynccontextmanager

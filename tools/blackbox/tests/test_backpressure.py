@@ -5,7 +5,6 @@ import statistics
 import time
 from collections import defaultdict
 
-from tools.blackbox.recording import Outcome, classify_outcome
 from tools.blackbox.tests.scenario import (
     KIB,
     MIB,
@@ -17,6 +16,7 @@ from tools.blackbox.tests.scenario import (
     require_loop_mounts,
     run_scenario,
 )
+from tools.harness.recording import Outcome, classify_outcome
 
 # The history stores the seed of a vector, so long vectors give large requests and a small history.
 DIMENSION = 4096

@@ -2,8 +2,7 @@
 
 import signal
 
-from tools.blackbox.harness.faults import partition_links
-from tools.blackbox.recording import parse_token_timestamp
+from tools.blackbox.driver.faults import partition_links
 from tools.blackbox.tests.scenario import (
     ASSISTANT,
     create_delete,
@@ -18,6 +17,7 @@ from tools.blackbox.tests.scenario import (
     run_scenario,
     write_until,
 )
+from tools.harness.recording import parse_token_timestamp
 
 
 async def test_late_attempts_do_not_undo_later_writes(tmp_path):

@@ -9,16 +9,13 @@ from pathlib import Path
 
 import pytest
 
-from tools.blackbox.harness.disk import BLOCK_BYTES, LoopDisk
-from tools.blackbox.harness.faults import cut_power, partition_links
-from tools.blackbox.harness.read_errors import inject_read_error
+from tools.blackbox.driver.faults import cut_power, partition_links
 from tools.blackbox.operations.disks import (
     accept_loss,
     destroy_entry,
     observe_stall,
     wait_for_loss,
 )
-from tools.blackbox.recording import is_covered
 from tools.blackbox.tests.scenario import (
     KIB,
     MIB,
@@ -35,6 +32,9 @@ from tools.blackbox.tests.scenario import (
     wait_for_results,
     write_until,
 )
+from tools.harness.disk import BLOCK_BYTES, LoopDisk
+from tools.harness.read_errors import inject_read_error
+from tools.harness.recording import is_covered
 
 SECTOR_BYTES = 512
 LOOP_DISK_OPTIONS = {

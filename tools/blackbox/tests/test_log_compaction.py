@@ -5,9 +5,9 @@ import hashlib
 
 import pytest
 
+from tools.blackbox.driver.faults import partition_links
+from tools.blackbox.driver.observer import fetch_log_page
 from tools.blackbox.embeddings import generate_embedding
-from tools.blackbox.harness.faults import partition_links
-from tools.blackbox.harness.observer import fetch_log_page
 from tools.blackbox.tests.scenario import (
     ASSISTANT,
     KIB,

@@ -3,13 +3,13 @@
 import asyncio
 import subprocess
 
-from tools.blackbox.harness.faults import FaultInjector, partition_links
-from tools.blackbox.harness.ports import find_free_ports
-from tools.blackbox.harness.replica import Replica
+from tools.blackbox.driver.faults import FaultInjector, partition_links
 from tools.blackbox.operations.backups import Backups
 from tools.blackbox.operations.membership import MEMBERS_PATH, Membership
-from tools.blackbox.recording import STATUS_NO_RESPONSE
 from tools.blackbox.tests.scenario import run_scenario
+from tools.harness.ports import find_free_ports
+from tools.harness.recording import STATUS_NO_RESPONSE
+from tools.harness.replica import Replica
 
 UNKNOWN_OUTCOME_EXIT_CODE = 4
 

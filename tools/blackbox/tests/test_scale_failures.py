@@ -5,8 +5,8 @@ import random
 
 import pytest
 
-from tools.blackbox.harness.faults import SLOW_LINK_BYTES_PER_SECOND, partition_links
-from tools.blackbox.harness.probes import write_large_batch
+from tools.blackbox.driver.faults import SLOW_LINK_BYTES_PER_SECOND, partition_links
+from tools.blackbox.driver.probes import write_large_batch
 from tools.blackbox.tests.scenario import (
     KIB,
     MIB,

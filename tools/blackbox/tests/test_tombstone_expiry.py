@@ -1,10 +1,11 @@
 """A history in which tombstones are dropped under load."""
 
 from tools.blackbox.checks.report import check_history
-from tools.blackbox.harness.cluster import ClusterOptions
-from tools.blackbox.harness.horizon import wait_for_drop
-from tools.blackbox.harness.observer import observe_cluster
-from tools.blackbox.tests.scenario import get_binary, run_load, wait_for_results
+from tools.blackbox.driver.horizon import wait_for_drop
+from tools.blackbox.driver.observer import observe_cluster
+from tools.blackbox.tests.scenario import run_load, wait_for_results
+from tools.harness.binary import get_binary
+from tools.harness.cluster import ClusterOptions
 
 TUNING = {
     "history_retention_seconds": 3,

@@ -1,8 +1,8 @@
 import pytest_asyncio
 
-from tools.blackbox.harness.cluster import ClusterOptions, start_cluster
-from tools.blackbox.tests.scenario import get_binary
 from tools.console.browser import TIMEOUT_MS, launch_browser, submit_key
+from tools.harness.binary import get_binary
+from tools.harness.cluster import ClusterOptions, start_cluster
 
 
 @pytest_asyncio.fixture(scope="session", loop_scope="session")

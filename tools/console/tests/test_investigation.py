@@ -7,11 +7,11 @@ import signal
 import pytest
 from playwright.async_api import expect
 
-from clients.python.tests.local_cluster import start_cluster
 from clients.python.tests.proxies import start_balancer
 from recallstore import AsyncClient, Put
 from tools.console.browser import submit_key
 from tools.console.tests.support import run_query
+from tools.harness.local_cluster import start_cluster
 
 pytestmark = pytest.mark.asyncio(loop_scope="session")
 

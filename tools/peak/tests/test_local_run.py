@@ -3,8 +3,8 @@
 import subprocess
 import sys
 
-from tools.blackbox.harness.cluster import DEFAULT_BINARY
-from tools.blackbox.harness.ports import reserve_ports
+from tools.harness.binary import DEFAULT_BINARY
+from tools.harness.ports import reserve_ports
 from tools.peak.summary import Run
 
 

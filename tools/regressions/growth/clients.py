@@ -11,10 +11,10 @@ from dataclasses import dataclass, field
 import aiohttp
 
 from recallstore._token import decode_timestamp
-from tools.blackbox.recording import Json
-from tools.regressions.growth.cluster import GrowingCluster
+from tools.harness.growing_cluster import GrowingCluster
+from tools.harness.recording import Json
+from tools.harness.sharded_cluster import NO_RESPONSE, WAIT_TIMEOUT_S
 from tools.regressions.growth.history import History, MemoryKey, Read, Version
-from tools.regressions.sharded_cluster import NO_RESPONSE, WAIT_TIMEOUT_S
 
 NAME_PREFIXES = [f"u/{letter}/" for letter in "bdfhkmpt"]
 """Every client has an assistant under each, so that every split divides its assistants."""

@@ -8,9 +8,9 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from tools.harness.growing_cluster import GrowingCluster
+from tools.harness.sharded_cluster import WAIT_TIMEOUT_S
 from tools.regressions.growth.clients import NAME_PREFIXES
-from tools.regressions.growth.cluster import GrowingCluster
-from tools.regressions.sharded_cluster import WAIT_TIMEOUT_S
 
 FAULT_DURATION_S = 3
 """It exceeds the 2 s after which a replica counts a silent peer as unreachable."""

@@ -7,7 +7,7 @@ with the session's token has one right answer, and a watermark bounds that of an
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
-from tools.blackbox.recording import Json
+from tools.harness.recording import Json
 
 MemoryKey = tuple[str, str]
 """The assistant and the id."""

@@ -1,1 +1,0 @@
-"""Runs replicas, clients and faults, and records what happens."""

@@ -1,0 +1,1 @@
+"""The Python adapters and the MCP server."""

@@ -1,0 +1,1 @@
+"""The command line: its errors, imports and deletes, and the release archive."""

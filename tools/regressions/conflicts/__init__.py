@@ -1,0 +1,1 @@
+"""Conflict lists, traces and the conflict counter."""

@@ -1,0 +1,1 @@
+"""The removal of deleted content and of tombstones from the files."""

@@ -1,0 +1,1 @@
+"""Members, their links, their start and their readiness."""

@@ -1,0 +1,1 @@
+"""Corruption, its repair, and entries that no member has."""

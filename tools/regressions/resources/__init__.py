@@ -1,0 +1,1 @@
+"""Limits of disk space, memory, CPU time and file descriptors."""

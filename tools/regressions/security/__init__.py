@@ -1,0 +1,1 @@
+"""API keys, certificates and the limits of the protocols."""

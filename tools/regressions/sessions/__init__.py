@@ -1,0 +1,1 @@
+"""The guarantees of a session and its token."""

@@ -1,0 +1,1 @@
+"""Clusters with several shards, and their growth."""

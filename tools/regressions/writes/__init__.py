@@ -1,0 +1,1 @@
+"""Batches, conditional writes, late attempts and the dates of writes."""
