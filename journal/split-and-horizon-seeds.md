@@ -66,18 +66,11 @@ The R1 and E1 failures involved lost entries or an obsolete disk, so the gap in 
 
 A disk stores an announced horizon, and still admits a peer with a lower clean time if the peer's `max_time` reaches that horizon. That is meant for a member which lowered its time while the announcement was on its way.
 But a snapshot from just after a lowering looks the same. If it links after the horizon is logged and before that record arrives, the current disk takes its clean time, and is then obsolete.
-`an_old_disk_that_links_during_a_checkpoint_makes_no_current_disk_obsolete` is the expected failure.
+`an_old_disk_that_links_during_a_checkpoint_makes_no_current_disk_obsolete` reproduced it.
 
 `test_a_cluster_without_a_current_disk_is_restored_from_a_stale_backup` checks the recovery on real processes, with one shard. It makes all disks obsolete by deleting their `.clean` markers.
 
-**The fix to build** makes the announcement a promise, as in a two-phase commit:
-
-1. A disk that has stored the horizon with a clean time at or above it never lowers that time below it. It defers the link to such a peer, and calls neither disk obsolete.
-2. The member with the lowest name decides. It logs the horizon, which makes that peer obsolete. Or, if a hello shows a lower clean time before it has submitted the record, it logs a withdrawal, which releases the promises.
-3. `max_time` is then unnecessary.
-
-The cost is that a deferred peer has no link while the deciding member is unreachable, so readiness must count it as cut off. A timeout instead of the withdrawal would only narrow the race.
-Resetting `max_time` at each start would close it, but would make a current member obsolete if it restarts after a lowering that raced with an announcement.
+[A vote on each horizon](horizon-agreement.md) has fixed this.
 
 ## Four later failures
 

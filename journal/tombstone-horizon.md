@@ -17,7 +17,7 @@ Three details came from counterexamples:
 
 - **A delete must be in the cut of the horizon's own checkpoint,** not only in that of the checkpoint that names it. An old delete can return from an old disk after the scans, while a copy of another disk still stores its put.
 - **The runs are merged before the log is rewritten.** In the other order, a restart can meet an index record of a put whose delete is only a compacted range.
-- **A horizon is announced to all members before it is logged.** Otherwise a member that lacks the record admits an old disk, takes its clean time, and becomes obsolete with it.
+- **A horizon is announced to all members before it is logged.** Otherwise a member that lacks the record admits an old disk, takes its clean time, and becomes obsolete with it. That announcement has since become [a vote](horizon-agreement.md).
 
 Only a purge removes every version below a delete, so purges run twice in a retention while tombstones exist. At the defaults that is rarer than the erasure deadline requires. The rows of idempotency keys stay for two key lifetimes.
 
@@ -63,7 +63,7 @@ Checker E5 requires that no usable disk, archived ones included, stores a versio
 
 
 Of 5,500 new seeds (3,000 plain, 1,500 with member changes and 1,000 with splits), 22 failed, and none showed a revived memory. Most were errors of the checkers, which are fixed.
-In one, a current disk became obsolete through an old one, which is a [known issue](../docs/known-issues.md#lost-or-revived-data-after-several-faults).
+In one, a current disk became obsolete through an old one, which is [fixed](horizon-agreement.md).
 After the fixes, 4 of 7,500 further seeds of the three kinds failed, again without a revival. One is a false conflict report (C5). These failures, some of them from an unfinished run, had no confirmed cause until [a later search](split-and-horizon-seeds.md) explained some:
 
 | Message | Circumstances |

@@ -6,13 +6,13 @@
 use std::time::Duration;
 
 use recallstore_model::{Incarnation, Sequence, Timestamp, VersionVector};
-use recallstore_replication::{CleanState, CleanTime, Replicator};
+use recallstore_replication::{CleanState, CleanTime, HorizonVote, Replicator};
 use recallstore_storage::{Directory, Marker, SalvageFile, StorageError, StorageResult, Volume};
 
 use crate::Settings;
 use crate::store::snapshot::Snapshot;
 
-const CLEAN_MARKER: Marker<6> = Marker { suffix: ".clean" };
+const CLEAN_MARKER: Marker<7> = Marker { suffix: ".clean" };
 
 /// Gives the stored state to `replicator`. `downtime` is by the wall clock, if it is known.
 pub(crate) fn restore_clean_state(
@@ -54,23 +54,23 @@ fn has_salvage_files(volume: &Volume) -> StorageResult<bool> {
 /// A log that has entries and no such file has the clean time zero, as after an upgrade.
 fn read_clean_state(volume: &Volume, has_entries: bool) -> StorageResult<CleanState> {
     let values = CLEAN_MARKER.list_values(volume)?.into_iter().min();
-    let [time, max_time, origin, sequence, announced_horizon, horizon] = values.unwrap_or_default();
+    let [time, origin, sequence, horizons @ ..] = values.unwrap_or_default();
+    let [proposed, prepared, aborted, committed] = horizons.map(Timestamp);
     let record = (Incarnation(origin), Sequence(sequence));
-    let clean = CleanTime { time: Timestamp(time), record, max_time: Timestamp(max_time) };
     Ok(CleanState {
-        clean: (has_entries || values.is_some()).then_some(clean),
-        announced_horizon: Timestamp(announced_horizon),
-        horizon: Timestamp(horizon),
+        clean: (has_entries || values.is_some())
+            .then_some(CleanTime { time: Timestamp(time), record }),
+        horizon: HorizonVote { proposed, prepared, aborted, committed },
     })
 }
 
 /// After `DiskFull` nothing has changed.
 pub(super) fn write_clean_state(volume: &Volume, state: CleanState) -> StorageResult<()> {
-    let CleanTime { time, record: (origin, sequence), max_time } = state.clean.unwrap_or_default();
-    let values =
-        [time.0, max_time.0, origin.0, sequence.0, state.announced_horizon.0, state.horizon.0];
-    // No value but the clean time falls, and `max_time` is above zero once that has been.
-    if values == [0; 6] {
+    let CleanTime { time, record: (origin, sequence) } = state.clean.unwrap_or_default();
+    let HorizonVote { proposed, prepared, aborted, committed } = state.horizon;
+    let values = [time.0, origin.0, sequence.0, proposed.0, prepared.0, aborted.0, committed.0];
+    // A log without the file already has these values.
+    if values == [0; 7] && CLEAN_MARKER.list_values(volume)?.is_empty() {
         return Ok(());
     }
     CLEAN_MARKER.write_values(volume, values)?;
@@ -79,6 +79,6 @@ pub(super) fn write_clean_state(volume: &Volume, state: CleanState) -> StorageRe
 
 /// Gives a restored log the clean `time` of its backup.
 pub fn store_clean_time(volume: &Volume, time: Timestamp) -> StorageResult<()> {
-    let clean = Some(CleanTime { time, max_time: time, ..CleanTime::default() });
+    let clean = Some(CleanTime { time, ..CleanTime::default() });
     write_clean_state(volume, CleanState { clean, ..CleanState::default() })
 }

@@ -85,7 +85,7 @@ impl Checkpointer {
         let running_time = Duration::from_nanos(self.running_nanoseconds.load(Ordering::Relaxed));
         HorizonStatus {
             clean_time_age: get_age(state.get_time()).unwrap_or(running_time),
-            horizon_age: get_age(state.horizon),
+            horizon_age: get_age(state.horizon.committed),
         }
     }
 
@@ -132,7 +132,7 @@ impl Checkpointer {
         let expired = records.find(|record| record.cluster_uptime + retention <= cluster_uptime);
         let (clean_time, measurements) = context.update_replicator(|replicator| {
             latest.inspect(|latest| replicator.adopt_checkpoint(latest));
-            expired.inspect(|record| replicator.announce_horizon(record.time));
+            expired.inspect(|record| replicator.propose_horizon(record.time));
             let measurements = Vec::from_iter(replicator.iter_measurements(latest_time));
             (replicator.get_clean_state().get_time(), measurements)
         });
@@ -211,7 +211,7 @@ impl Checkpointer {
                 RoundStatus::Replicated(cut) => Some(VersionVector::clone(cut)),
             };
             state.cut_round = None;
-            Some((time, process_digest, cut?, replicator.find_agreed_horizon()))
+            Some((time, process_digest, cut?, replicator.get_clean_state().horizon.committed))
         });
         let Some((time, process_digest, cut, max_horizon)) = result else { return };
         let mut times = table.iter_checkpoints().map(|checkpoint| checkpoint.record.time);

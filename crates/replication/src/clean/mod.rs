@@ -4,11 +4,15 @@
 //! A disk stores no add, put or update below a delete that precedes its clean time. A disk that
 //! links to one with a lower clean time may receive such versions, and so takes that time first.
 
+mod horizon_vote;
 mod obsolete;
 
-use recallstore_model::{Checkpoint, Incarnation, Sequence, Timestamp};
+use std::collections::BTreeSet;
+
+use recallstore_model::{Checkpoint, Incarnation, ReplicaName, Sequence, Timestamp};
 use serde::{Deserialize, Serialize};
 
+pub use self::horizon_vote::HorizonVote;
 pub(crate) use self::obsolete::CleanHello;
 use self::obsolete::EntryProbes;
 use crate::peer::Peer;
@@ -19,8 +23,6 @@ pub struct CleanTime {
     pub time: Timestamp,
     /// The entry of the checkpoint with `time`, or zero if none is required.
     pub record: (Incarnation, Sequence),
-    /// The greatest `time` of this disk and of those that it has linked to.
-    pub max_time: Timestamp,
 }
 
 /// What a disk stores about the checkpoints.
@@ -28,11 +30,7 @@ pub struct CleanTime {
 pub struct CleanState {
     /// `None` for an empty disk that has not linked to another one yet.
     pub clean: Option<CleanTime>,
-    /// A horizon is logged only after every member has stored it here. No member then admits an old
-    /// disk, which would lower its clean time while the record is on its way.
-    pub announced_horizon: Timestamp,
-    /// The greatest horizon that is known to be logged.
-    pub horizon: Timestamp,
+    pub horizon: HorizonVote,
 }
 
 impl CleanState {
@@ -84,6 +82,8 @@ pub(crate) struct CleanTracker {
     pub commit_time: Timestamp,
     /// See `Replicator::set_clean_state`.
     pub may_be_obsolete: bool,
+    /// The members whose hello this process has received.
+    greeted_by: BTreeSet<ReplicaName>,
     probes: EntryProbes,
 }
 
@@ -99,24 +99,22 @@ impl CleanTracker {
         self.state.get_time() < self.max_stored_time || self.lacks_saved_time()
     }
 
-    /// Reports a lower clean time at once, and a greater one only when it is on the disk.
-    pub fn build_report(&self) -> CleanReport {
+    /// Returns a lower clean time and a decision at once. It returns a greater clean time and the
+    /// earlier phases of a vote only when they are on the disk.
+    fn build_reported_state(&self) -> CleanState {
         let clean = match (self.state.clean, self.saved.clean) {
             _ if self.lacks_saved_time() => None,
-            (Some(current), Some(saved)) if saved.time < current.time => {
-                Some(CleanTime { max_time: current.max_time, ..saved })
-            }
+            (Some(current), Some(saved)) if saved.time < current.time => Some(saved),
             (current, _) => current,
         };
-        let state =
-            CleanState { clean, announced_horizon: self.saved.announced_horizon, ..self.state };
-        CleanReport { state, measurement: self.measurement, commit_time: self.commit_time }
+        let HorizonVote { proposed, prepared, .. } = self.saved.horizon;
+        CleanState { clean, horizon: HorizonVote { proposed, prepared, ..self.state.horizon } }
     }
 
     /// Call when the catch-up ends. A disk that is still empty is clean at any time.
     pub fn end_catch_up(&mut self) {
-        let time = self.state.announced_horizon;
-        self.state.clean.get_or_insert(CleanTime { time, max_time: time, ..CleanTime::default() });
+        let time = self.state.horizon.proposed;
+        self.state.clean.get_or_insert(CleanTime { time, ..CleanTime::default() });
         self.may_be_obsolete = false;
     }
 
@@ -142,7 +140,7 @@ impl Replicator {
 
     /// Returns the state that the peers are told.
     pub fn get_clean_state(&self) -> CleanState {
-        self.clean.build_report().state
+        self.build_clean_report().state
     }
 
     /// Returns the clean time of a copy of the log, which is zero until the log has that checkpoint.
@@ -210,41 +208,64 @@ impl Replicator {
             && self.iter_clean_reports().all(is_verified)
         {
             tracing::debug!("adopting a checkpoint");
-            let max_time = clean.max_time.max(record.time);
-            self.clean.state.clean =
-                Some(CleanTime { time: record.time, record: *entry_id, max_time });
+            self.clean.state.clean = Some(CleanTime { time: record.time, record: *entry_id });
         }
     }
 
-    /// Announces the horizon `time`, unless a member is unreachable or has a lower clean time. So no
+    /// Proposes the horizon `time`, unless a member is unreachable or has a lower clean time. So no
     /// partition or downtime makes a member's disk obsolete.
-    pub fn announce_horizon(&mut self, time: Timestamp) {
-        if time > self.clean.state.announced_horizon
+    pub fn propose_horizon(&mut self, time: Timestamp) {
+        let vote = self.clean.state.horizon;
+        if time > vote.proposed
+            && vote.find_undecided().is_none()
             && self.find_least_time(CleanState::get_time) >= time
         {
-            self.clean.state.announced_horizon = time;
+            tracing::debug!("proposing a horizon");
+            self.clean.state.horizon.proposed = time;
         }
     }
 
-    /// Returns the greatest horizon that a checkpoint may name now.
-    pub fn find_agreed_horizon(&self) -> Timestamp {
-        self.find_least_time(|state| state.get_time().min(state.announced_horizon))
+    /// Moves the undecided proposal to its next phase, if all members have stored the current one.
+    pub(crate) fn advance_horizon_vote(&mut self) {
+        let Some(time) = self.clean.state.horizon.find_undecided() else { return };
+        if self.find_least_time(|state| state.get_time().min(state.horizon.prepared)) >= time {
+            tracing::debug!("committing a horizon");
+            self.clean.state.horizon.committed = time;
+        } else if self.find_least_time(|state| state.get_time().min(state.horizon.proposed)) >= time
+        {
+            self.clean.state.horizon.prepared = time;
+        }
     }
 
-    /// Takes the lower clean time and the greater horizons. Returns false if the link must close.
+    pub(crate) fn build_clean_report(&self) -> CleanReport {
+        let CleanTracker { measurement, commit_time, .. } = self.clean;
+        let mut state = self.clean.build_reported_state();
+        // The disk may be a snapshot whose abort no member has learned, and they may have committed.
+        if !self.has_greeted_all_members() {
+            state.horizon = state.horizon.omit_abort();
+        }
+        CleanReport { state, measurement, commit_time }
+    }
+
+    /// Takes the lower clean time and the later vote. Returns false if the link must close.
     pub(crate) fn handle_clean_report(&mut self, report: &CleanReport) -> bool {
         if self.compare_horizons(&report.state).is_err() {
             return false;
         }
         let Some(other) = report.state.clean else { return true };
         let own = self.clean.state.clean.get_or_insert(other);
-        own.max_time = own.max_time.max(other.max_time);
         if !report.is_clean_at(own.time) {
             tracing::debug!("lowering the clean time to that of a peer");
-            *own = CleanTime { max_time: own.max_time, ..other };
+            *own = other;
             self.clean.measurement = None;
         }
         true
+    }
+
+    /// Whether this process knows each horizon that was prepared everywhere before it started, even
+    /// if its own disk is a snapshot.
+    fn has_greeted_all_members(&self) -> bool {
+        self.peers.iter().all(|peer| self.clean.greeted_by.contains(&peer.member.name))
     }
 
     /// Whether the log lacks the checkpoint of its clean time, and some member may supply it. Without
@@ -259,7 +280,7 @@ impl Replicator {
     /// Yields the report of each member, this one first, or `None` for an unreachable one.
     fn iter_clean_reports(&self) -> impl Iterator<Item = Option<CleanReport>> {
         let get_report = |peer: &Peer| Some(peer.report()?.clean);
-        [Some(self.clean.build_report())].into_iter().chain(self.peers.iter().map(get_report))
+        [Some(self.build_clean_report())].into_iter().chain(self.peers.iter().map(get_report))
     }
 
     /// Returns zero unless all members are connected and agree on their processes.

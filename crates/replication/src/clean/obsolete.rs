@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use recallstore_model::{Incarnation, ReplicaName, Sequence, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::CleanState;
+use super::{CleanState, HorizonVote};
 use crate::{AdmissionError, Replicator};
 
 /// Keeps a greeting within the size limit of a handshake.
@@ -32,58 +32,63 @@ pub(super) struct EntryProbes {
     held_by_members: BTreeMap<Incarnation, Sequence>,
 }
 
-/// The side of a link whose disk is obsolete.
-pub(super) enum ObsoleteDisk {
-    Own,
-    Peer,
+/// Why the clean times of two disks allow no link.
+pub(super) enum CleanRefusal {
+    OwnDiskObsolete,
+    PeerDiskObsolete,
+    /// The peer's disk is below a proposed horizon, which this process cannot abort yet.
+    HorizonUndecided,
 }
 
 impl CleanState {
-    /// Whether a disk with this state is obsolete by the horizons of `other`.
-    fn is_obsolete_for(&self, other: &Self) -> bool {
-        self.clean.is_some_and(|clean| {
-            clean.time < other.horizon || clean.max_time < other.announced_horizon
-        })
+    /// Whether the disk is not empty, and has a clean time below `time`.
+    fn is_below(&self, time: Timestamp) -> bool {
+        self.clean.is_some_and(|clean| clean.time < time)
     }
 }
 
 impl Replicator {
-    /// The result never returns to false, because the disk links to no peer from then on.
+    /// The result returns to false only if the horizon that it rests on turns out to be aborted.
     pub fn is_obsolete(&self) -> bool {
-        self.clean.state.is_obsolete_for(&self.clean.state)
+        self.clean.state.is_below(self.clean.state.horizon.get_min_clean_time())
     }
 
     /// Call with the greatest horizon in the log.
     pub fn record_logged_horizon(&mut self, horizon: Timestamp) {
-        self.raise_horizons(horizon, horizon);
+        self.merge_horizon_vote(HorizonVote { committed: horizon, ..HorizonVote::default() });
     }
 
     pub(crate) fn build_clean_hello(&self, receiver: ReplicaName) -> CleanHello {
         let probed = self.clean.probes.by_peer.get(&receiver).filter(|_| !self.is_obsolete());
         let get_sequence = |origin: &Incarnation| (*origin, self.durable.get(*origin));
+        let mut state = self.get_clean_state();
+        // A refused peer learns why, also if this disk has not stored that vote yet.
+        state.horizon.merge_vote(self.clean.state.horizon.omit_abort());
         CleanHello {
-            state: CleanState {
-                announced_horizon: self.clean.state.announced_horizon,
-                ..self.get_clean_state()
-            },
+            state,
             probed_origins: self.list_probed_origins(),
             held_sequences: probed.into_iter().flatten().map(get_sequence).collect(),
         }
     }
 
-    /// Fails if either disk is obsolete.
+    /// Fails if either disk is obsolete, or if that is not decided yet.
     pub(crate) fn check_clean_hello(
         &mut self,
         name: ReplicaName,
         hello: &CleanHello,
     ) -> Result<(), AdmissionError> {
+        self.clean.greeted_by.insert(name);
         match self.compare_horizons(&hello.state) {
             Ok(()) => Ok(()),
-            Err(ObsoleteDisk::Own) => {
+            Err(CleanRefusal::OwnDiskObsolete) => {
                 self.record_probe_answers(hello);
                 Err(AdmissionError::ObsoleteDisk(name))
             }
-            Err(ObsoleteDisk::Peer) => {
+            Err(CleanRefusal::HorizonUndecided) => {
+                tracing::debug!("deferring the link to a disk below a proposed horizon");
+                Err(AdmissionError::HorizonUndecided(name))
+            }
+            Err(CleanRefusal::PeerDiskObsolete) => {
                 tracing::debug!("refusing an obsolete peer");
                 self.record_probe(name, hello);
                 Err(AdmissionError::ObsoletePeer(name))
@@ -108,28 +113,39 @@ impl Replicator {
             .fold(0, u64::saturating_add)
     }
 
-    /// Takes the horizons of `other` if they are greater, and fails if either disk is obsolete.
-    pub(super) fn compare_horizons(&mut self, other: &CleanState) -> Result<(), ObsoleteDisk> {
-        self.raise_horizons(other.announced_horizon, other.horizon);
+    /// Merges the vote of `other`, and fails unless this disk may take the clean time of `other`. It
+    /// aborts a proposed horizon that would forbid that.
+    pub(super) fn compare_horizons(&mut self, other: &CleanState) -> Result<(), CleanRefusal> {
+        self.merge_horizon_vote(other.horizon);
+        let own = self.clean.state;
         if self.is_obsolete() {
-            Err(ObsoleteDisk::Own)
-        } else if other.is_obsolete_for(&self.clean.state) {
-            Err(ObsoleteDisk::Peer)
-        } else {
-            Ok(())
+            return Err(CleanRefusal::OwnDiskObsolete);
         }
+        if other.is_below(own.horizon.get_min_clean_time()) {
+            return Err(CleanRefusal::PeerDiskObsolete);
+        }
+        if let Some(proposed) = own.horizon.find_undecided()
+            && other.is_below(proposed)
+            && own.get_time() >= proposed
+        {
+            if !self.has_greeted_all_members() {
+                return Err(CleanRefusal::HorizonUndecided);
+            }
+            tracing::debug!("aborting a proposed horizon");
+            self.clean.state.horizon.aborted = proposed;
+        }
+        Ok(())
     }
 
-    fn raise_horizons(&mut self, announced_horizon: Timestamp, horizon: Timestamp) {
-        let (was_obsolete, state) = (self.is_obsolete(), &mut self.clean.state);
-        state.horizon = state.horizon.max(horizon);
-        state.announced_horizon = state.announced_horizon.max(announced_horizon).max(horizon);
+    fn merge_horizon_vote(&mut self, vote: HorizonVote) {
+        let was_obsolete = self.is_obsolete();
+        self.clean.state.horizon.merge_vote(vote);
+        self.is_view_stale |= was_obsolete != self.is_obsolete();
         if !was_obsolete && self.is_obsolete() {
             tracing::error!(
                 "this disk is older than the tombstone retention, and must be replaced"
             );
             self.list_links().into_iter().for_each(|link| self.close_link(link));
-            self.is_view_stale = true;
         }
     }
 

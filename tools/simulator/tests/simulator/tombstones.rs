@@ -1,5 +1,7 @@
 //! E5: deletes leave the store after their retention, and no returning disk revives a memory.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use recallstore_model::ErrorCode::NotFound;
@@ -70,6 +72,20 @@ fn read_trace(cluster: &Simulation, node: usize, id: &str) -> Option<Trace> {
 
 fn get_readiness(cluster: &Simulation, node: usize) -> Readiness {
     cluster.get_replica(node).get_status().readiness
+}
+
+fn check_no_disk_is_obsolete(cluster: &Simulation, nodes: Range<usize>) {
+    for node in nodes {
+        let is_obsolete = matches!(get_readiness(cluster, node), Readiness::Obsolete { .. });
+        assert!(!is_obsolete, "violation E5: the current disk of node {node} is obsolete");
+    }
+}
+
+/// Returns the values that `node` stores. The first is the clean time, and the last the horizon.
+fn read_clean_marker(cluster: &Simulation, node: usize) -> Vec<u64> {
+    let names = cluster.list_files(node, Directory::Log);
+    let values = names.iter().find_map(|name| name.strip_suffix(".clean")).unwrap().split('-');
+    values.map(|value| u64::from_str_radix(value, 16).unwrap()).collect()
 }
 
 #[test]
@@ -226,9 +242,7 @@ fn a_write_that_loses_to_an_import_with_a_later_horizon_is_reported() {
     assert!(conflicts.iter().any(|each| is_update(each.lost.as_entry())), "{conflicts:?}");
 }
 
-/// A known issue: a disk that has stored an announced horizon still lowers its clean time below it.
 #[test]
-#[should_panic(expected = "violation E5: a current disk is obsolete")]
 fn an_old_disk_that_links_during_a_checkpoint_makes_no_current_disk_obsolete() {
     // Only the first checkpoints whose horizon passes the snapshot's clean time have this effect.
     for skipped_checkpoint_count in 0..8 {
@@ -238,7 +252,7 @@ fn an_old_disk_that_links_during_a_checkpoint_makes_no_current_disk_obsolete() {
         restart_from_image(&mut cluster, 2, &first_snapshot, &Directory::ALL);
         run_until_event(&mut cluster, "lowering the clean time to that of a peer");
         cluster.run_for(Duration::from_millis(200));
-        // This snapshot has the old clean time, and the `max_time` of the current disks.
+        // This snapshot equals the disk of a member that has just lowered its clean time.
         let second_snapshot = cluster.copy_disk(2);
         for _ in 0..=skipped_checkpoint_count {
             run_until_event(&mut cluster, "logging a checkpoint");
@@ -247,8 +261,46 @@ fn an_old_disk_that_links_during_a_checkpoint_makes_no_current_disk_obsolete() {
         cluster.partition_nodes(&[0], RETENTION / 4);
         restart_from_image(&mut cluster, 2, &second_snapshot, &Directory::ALL);
         cluster.run_for(RETENTION);
-        let is_obsolete =
-            |node| matches!(get_readiness(&cluster, node), Readiness::Obsolete { .. });
-        assert!(!is_obsolete(0) && !is_obsolete(1), "violation E5: a current disk is obsolete");
+        check_no_disk_is_obsolete(&cluster, 0..2);
     }
+}
+
+#[test]
+fn a_snapshot_that_starts_during_a_vote_on_the_horizon_makes_no_current_disk_obsolete() {
+    const OUTCOMES: [&str; 3] = [
+        "aborting a proposed horizon",
+        "deferring the link to a disk below a proposed horizon",
+        "refusing an obsolete peer",
+    ];
+    let mut outcomes = BTreeSet::new();
+    for (delay_ms, restarts_peer) in
+        [(0, false), (200, false), (200, true), (400, true), (700, false)]
+    {
+        let mut cluster = start_with_horizon(&[2, 3]);
+        let (snapshot, snapshot_time) = (cluster.copy_disk(4), read_clean_marker(&cluster, 4)[0]);
+        // The next proposal is then the first one that would make the snapshot obsolete.
+        let is_next = |cluster: &Simulation| read_clean_marker(cluster, 0)[6] >= snapshot_time;
+        assert!(cluster.run_until(10 * RETENTION, is_next));
+        run_until_event(&mut cluster, "proposing a horizon");
+        cluster.run_for(Duration::from_millis(delay_ms));
+        cluster.partition_nodes(&[0, 1], UNTIL_HEALED);
+        if restarts_peer {
+            cluster.crash_process(3, Crash::Kill);
+            cluster.start_process(3);
+        }
+        restart_from_image(&mut cluster, 4, &snapshot, &Directory::ALL);
+        cluster.run_for(RETENTION);
+        cluster.put_memory(2, "food", "rice").unwrap();
+        cluster.heal_network();
+        cluster.run_for(RETENTION);
+        check_no_disk_is_obsolete(&cluster, 0..4);
+        if matches!(get_readiness(&cluster, 4), Readiness::Obsolete { .. }) {
+            cluster.replace_disk(4);
+        }
+        cluster.check_recovery();
+        delete_memory(&mut cluster, 0, "drink");
+        cluster.check_tombstones_are_dropped();
+        outcomes.extend(OUTCOMES.into_iter().filter(|message| get_count(message) > 0));
+    }
+    assert_eq!(outcomes, OUTCOMES.into());
 }
