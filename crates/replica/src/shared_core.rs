@@ -7,9 +7,10 @@ use parking_lot::Mutex;
 use recallstore_replication::{Action, Message, ProtocolSettings, Replicator, VersionClock};
 
 use crate::control::membership::MembershipState;
+use crate::control::state::ControlState;
 use crate::ship_queue::ShipQueue;
 use crate::store::Store;
-use crate::store::missing_parents::ParentSearch;
+use crate::store::parent_search::ParentSearch;
 use crate::time::stall_detector::StallDetector;
 use crate::write::Committer;
 use crate::{Counters, Host, Worker};
@@ -20,11 +21,17 @@ pub(crate) struct Core {
     pub membership: MembershipState,
     pub committer: Committer,
     pub ship_queue: ShipQueue,
-    pub parent_search: Option<ParentSearch>,
+    pub parent_search: ParentSearch,
     pub counters: Counters,
     pub next_maintenance_at: Duration,
     /// The time of the tick that the host has yet to run.
     pub scheduled_tick_at: Duration,
+}
+
+impl Core {
+    pub fn apply_member_changes(&mut self, control: &ControlState) {
+        self.membership.apply_changes(&mut self.replicator, control);
+    }
 }
 
 /// Invariant: when `update` returns, the protocol has no unexecuted action, and the host has a tick

@@ -5,7 +5,7 @@ use std::time::Duration;
 use recallstore_model::{
     ErrorCode, Shard, ShardId, SplitPhase, SplitPlan, SplitRequest, StoreError,
 };
-use recallstore_replica::{Replica, SplitProposal};
+use recallstore_replica::SplitProposal;
 
 use crate::membership::PendingResult;
 use crate::random::Draw;
@@ -33,7 +33,9 @@ impl Simulation {
             }
             *slot.lock() = Some(result.map_err(|error| error.code));
         };
-        match self.call_replica(coordinator, |replica| replica.prepare_split(parent_id, request)) {
+        match self.call_replica(coordinator, |replica| {
+            replica.members().prepare_split(parent_id, request)
+        }) {
             Ok(SplitProposal { write: Some(write), .. }) => {
                 // An activation or a competing proposal can arrive in between.
                 let delay = self.rng.draw_micros(5, 50_000);
@@ -112,7 +114,7 @@ impl Simulation {
     }
 
     fn draw_split_request(&mut self, coordinator: usize) -> SplitRequest {
-        let members = self.call_replica(coordinator, Replica::list_members);
+        let members = self.call_replica(coordinator, |replica| replica.members().list_members());
         let mut names = Vec::from_iter(members.iter().map(|member| member.name));
         self.rng.shuffle(&mut names);
         names.truncate(names.len() / 2);

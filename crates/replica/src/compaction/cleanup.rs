@@ -189,7 +189,9 @@ impl Compactor {
         let range = snapshot.log.get_segment_range(cleanup.next_segment);
         if let Some(rewriter) = self.copy_segment(&snapshot, range).transpose() {
             match finish_segment(rewriter)? {
-                Ok(segment) => segments.publish_segment(context, &segment)?,
+                Ok(segment) => {
+                    segments.publish_segment(&segment, || context.discard_recent_frames())?
+                }
                 Err(error) => return Ok(Err(error)),
             }
             // Its jobs can list entries that are gone now.

@@ -10,9 +10,19 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use foldhash::fast::FixedState;
 use imbl::shared_ptr::DefaultSharedPtr;
 use recallstore_model::{
-    DateTime, ErrorCode, Incarnation, KeyId, KeyRecord, Sequence, StoreError, Version, hash_parts,
+    DateTime, ErrorCode, Incarnation, KeyId, KeyRecord, SYSTEM_ASSISTANT, Sequence, StoreError,
+    Version, hash_parts,
 };
 use serde::{Deserialize, Serialize};
+
+pub const REVOCATION_SUFFIX: &str = "/revoked";
+
+/// Returns the key that an entry with these names revokes.
+pub(crate) fn parse_revoked_id(assistant: &str, entry_id: &str) -> Option<KeyId> {
+    KeyId::parse(
+        entry_id.strip_suffix(REVOCATION_SUFFIX).filter(|_| assistant == SYSTEM_ASSISTANT)?,
+    )
+}
 
 /// The ids are divided into this many ranges, each with its own digest.
 pub const KEY_BUCKET_COUNT: usize = 1024;

@@ -9,7 +9,7 @@ use recallstore_model::{
 use recallstore_storage::{RowKey, StorageResult};
 
 use super::key_table::{KeyEvent, KeyTable};
-use super::keys::{REVOCATION_SUFFIX, parse_revoked_id};
+use super::key_table::{REVOCATION_SUFFIX, parse_revoked_id};
 use crate::store::snapshot::Snapshot;
 
 /// Bounds the entries that are in memory while the state loads.

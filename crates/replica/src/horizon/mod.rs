@@ -5,7 +5,7 @@
 //! then drops the deletes below that horizon.
 
 pub(crate) mod clean_file;
-mod context;
+pub(crate) mod context;
 mod measurement;
 
 use std::sync::Arc;

@@ -1,5 +1,6 @@
 //! Entries of which no member has an intact copy.
 
+pub(crate) mod acceptance;
 pub(crate) mod found_entries;
 pub(crate) mod header_only_winners;
 pub(crate) mod lost_entry;

@@ -3,6 +3,7 @@
 //! They have an origin of their own and are committed like a peer's frames. A client write would
 //! need a ready peer, and the peers may be waiting for this very repair.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -12,7 +13,10 @@ use recallstore_model::{
 };
 use recallstore_replication::FrameSpan;
 
-use crate::{Replica, push_loss_record};
+use crate::components::Components;
+use crate::shared_core::SharedCore;
+use crate::span_intake::SpanIntake;
+use crate::{Clocks, ReplicaConfig, push_loss_record};
 
 /// How long a skip waits for the peers. Their streams may be unable to pass the corrupt entry.
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -25,14 +29,14 @@ pub(crate) struct RangeDependencies {
 }
 
 impl RangeDependencies {
-    pub fn new(replica: &Replica, entries: Dependencies) -> Self {
-        Self { entries, deadline: replica.host.get_monotonic_time() + REPLICATION_TIMEOUT }
+    pub fn new(entries: Dependencies, now: Duration) -> Self {
+        Self { entries, deadline: now + REPLICATION_TIMEOUT }
     }
 
     /// Returns the entries once this replica and its connected peers hold them. A peer that
     /// received the skip first would not serve until they arrived.
-    pub fn poll_replicated(&self, replica: &Replica) -> Option<Dependencies> {
-        let is_replicated = replica.update_core(|core, now| {
+    pub fn poll_replicated(&self, core: &SharedCore) -> Option<Dependencies> {
+        let is_replicated = core.update(|core, now| {
             let link_count = core.replicator.list_links().len();
             self.entries.iter().all(|(origin, sequence)| {
                 let holders = core.replicator.list_holders(origin, sequence);
@@ -52,54 +56,64 @@ pub(crate) struct Successor<'a> {
     pub timestamp: Timestamp,
 }
 
-#[derive(Default)]
+/// Invariant: the sequences of its origin have no gap, and are queued in order.
 pub(crate) struct RepairOrigin {
     last_sequence: Mutex<Sequence>,
+    config: ReplicaConfig,
+    clocks: Arc<Clocks>,
+    intake: Arc<SpanIntake>,
 }
 
 impl RepairOrigin {
+    pub fn new(components: &Components) -> Self {
+        Self {
+            last_sequence: Mutex::default(),
+            config: components.config.clone(),
+            clocks: components.clocks.clone(),
+            intake: components.intake.clone(),
+        }
+    }
+
     /// Its highest 16 bits are set, so it nearly always wins against an entry with an equal timestamp.
-    pub fn derive_incarnation(replica: &Replica) -> Incarnation {
-        Incarnation(!(replica.config.origin.incarnation.0 >> 16))
+    pub fn derive_incarnation(&self) -> Incarnation {
+        Incarnation(!(self.config.origin.incarnation.0 >> 16))
     }
 
     /// Queues a frame with at least one of `loss` and `successor`, and returns its last entry.
     pub fn commit_frame(
         &self,
-        replica: &Replica,
         loss: Option<Loss>,
         successor: Option<Successor<'_>>,
     ) -> (Incarnation, Sequence) {
         if let Some(loss) = &loss {
             tracing::error!(id = %loss.id, "entries are lost: no member has an intact copy");
         }
-        self.commit_record(replica, loss.map(LossRecord::Declared), successor)
+        self.commit_record(loss.map(LossRecord::Declared), successor)
     }
 
     /// The same for any kind of `record`.
     pub fn commit_record(
         &self,
-        replica: &Replica,
         record: Option<LossRecord>,
         successor: Option<Successor<'_>>,
     ) -> (Incarnation, Sequence) {
-        let own = replica.config.origin;
-        let incarnation = Self::derive_incarnation(replica);
+        let own = self.config.origin;
+        let incarnation = self.derive_incarnation();
         let mut builder = FrameBuilder::new(Origin { incarnation, ..own }, None);
         if let Some(record) = record {
             push_loss_record(&mut builder, &record);
         }
-        let mut timestamp = replica.read_version_clock();
+        let mut timestamp = self.clocks.read_version_clock();
         if let Some(successor) = successor {
             builder.push_entry_with_history(successor.draft, &successor.history);
             timestamp = successor.timestamp;
         }
         let last_sequence = &mut *self.last_sequence.lock();
-        let (cluster_id, first_sequence) = (replica.config.cluster_id, last_sequence.next());
+        let (cluster_id, first_sequence) = (self.config.cluster_id, last_sequence.next());
         let frame = builder.finish_frame(Stamp { cluster_id, first_sequence, timestamp });
         let span = FrameSpan::new(frame).expect("the frame has an entry");
         *last_sequence = span.last();
-        replica.peer_path().enqueue_foreign_span(None, span);
+        self.intake.enqueue_foreign_span(None, span);
         (incarnation, *last_sequence)
     }
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use recallstore_model::{Incarnation, ReplicaName, Sequence, StoreError, Timestamp};
 use recallstore_storage::StorageError;
 
+use crate::RequestError;
 use crate::error::Failure;
 use crate::store::snapshot::Snapshot;
-use crate::{Replica, RequestError};
 
 /// Only `list_holders` and a report of corruption take the replica's central lock.
 pub(crate) trait ReadEnvironment: Sync {
@@ -25,42 +25,4 @@ pub(crate) trait ReadEnvironment: Sync {
     fn report_storage_error(&self, error: &StorageError);
     /// Converts `failure` for the client, and reports it if it is a storage error.
     fn convert_failure(&self, failure: Failure) -> RequestError;
-}
-
-impl ReadEnvironment for Replica {
-    fn load_ready_snapshot(&self) -> Result<Arc<Snapshot>, StoreError> {
-        Replica::load_ready_snapshot(self)
-    }
-
-    fn read_version_clock(&self) -> Timestamp {
-        Replica::read_version_clock(self)
-    }
-
-    fn advance_version_clock(&self, timestamp: Timestamp) {
-        Replica::advance_version_clock(self, timestamp);
-    }
-
-    fn list_holders(&self, origin: Incarnation, sequence: Sequence) -> Vec<ReplicaName> {
-        let peers = self.update_core(|core, _| core.replicator.list_holders(origin, sequence));
-        let mut names = Vec::from_iter(peers.into_iter().map(|(name, _)| name));
-        names.push(self.config.origin.replica);
-        names.sort_unstable();
-        names
-    }
-
-    fn get_log_generation(&self) -> u64 {
-        self.compactor.get_log_generation()
-    }
-
-    fn is_generation_erased(&self, generation: u64) -> bool {
-        self.compactor.is_generation_erased(generation)
-    }
-
-    fn report_storage_error(&self, error: &StorageError) {
-        Replica::report_storage_error(self, error);
-    }
-
-    fn convert_failure(&self, failure: Failure) -> RequestError {
-        Replica::convert_failure(self, failure)
-    }
 }

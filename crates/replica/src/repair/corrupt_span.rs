@@ -8,53 +8,51 @@ use recallstore_model::{Entries, Incarnation, LogPosition, OwnedEntry, Sequence}
 use recallstore_replication::{FrameSpan, TARGET_MESSAGE_BYTES};
 use recallstore_storage::{LogRange, StorageResult};
 
-use crate::Replica;
+use crate::faults::FaultReporter;
 use crate::store::snapshot::Snapshot;
 
 /// The size of each corrupt entry that a repair has located, and its replacement if it has one.
 pub(crate) type CorruptEntries = BTreeMap<LogPosition, (usize, Option<OwnedEntry>)>;
 
-impl Replica {
-    /// Like `Snapshot::read_span`, but passes the corrupt entries that a repair has located. It uses
-    /// their replacements, and ends before a frame of `origin` that still lacks one.
-    pub(crate) fn read_corrupt_span(
-        &self,
-        snapshot: &Snapshot,
-        origin: Incarnation,
-        after: Sequence,
-        max_bytes: usize,
-    ) -> Option<FrameSpan> {
-        let corrupt_entries = self.list_corrupt_entries()?;
-        let (mut entries, mut next, mut scanned) = (Vec::new(), after.next(), after);
-        let mut whole_count = 0;
-        'extents: while whole_count == 0
-            && let Some((range, last)) = snapshot.rows().locate_sequence(origin, scanned.next())
-        {
-            scanned = last;
-            let segments = snapshot.log.split_by_segment(range);
-            for result in segments.flat_map(|part| scan_entries(snapshot, &corrupt_entries, part)) {
-                let Ok(owned) = result.inspect_err(|error| self.report_storage_error(error)) else {
-                    break 'extents;
-                };
-                let entry = owned.as_entry();
-                if entry.incarnation() != origin || entry.sequence() < next {
-                    continue;
-                }
-                if entry.first_sequence() > next {
-                    break 'extents;
-                }
-                next = entry.sequence().next();
-                if entry.ends_frame() {
-                    whole_count = entries.len() + 1;
-                }
-                entries.push(owned);
+/// Like `Snapshot::read_span`, but passes the corrupt entries that a repair has located. It uses
+/// their replacements, and ends before a frame of `origin` that still lacks one.
+pub(super) fn read_corrupt_span(
+    corrupt_entries: &CorruptEntries,
+    faults: &FaultReporter,
+    snapshot: &Snapshot,
+    origin: Incarnation,
+    after: Sequence,
+    max_bytes: usize,
+) -> Option<FrameSpan> {
+    let (mut entries, mut next, mut scanned) = (Vec::new(), after.next(), after);
+    let mut whole_count = 0;
+    'extents: while whole_count == 0
+        && let Some((range, last)) = snapshot.rows().locate_sequence(origin, scanned.next())
+    {
+        scanned = last;
+        let segments = snapshot.log.split_by_segment(range);
+        for result in segments.flat_map(|part| scan_entries(snapshot, corrupt_entries, part)) {
+            let Ok(owned) = result.inspect_err(|error| faults.report_storage_error(error)) else {
+                break 'extents;
+            };
+            let entry = owned.as_entry();
+            if entry.incarnation() != origin || entry.sequence() < next {
+                continue;
             }
+            if entry.first_sequence() > next {
+                break 'extents;
+            }
+            next = entry.sequence().next();
+            if entry.ends_frame() {
+                whole_count = entries.len() + 1;
+            }
+            entries.push(owned);
         }
-        let frames = Entries::from_iter(entries[..whole_count].iter().map(OwnedEntry::as_entry));
-        let span = FrameSpan::new(frames.select_sequences(origin, after.next()..=next))?;
-        tracing::debug!("shipping frames from a damaged segment");
-        span.truncate_frames(max_bytes.min(TARGET_MESSAGE_BYTES))
     }
+    let frames = Entries::from_iter(entries[..whole_count].iter().map(OwnedEntry::as_entry));
+    let span = FrameSpan::new(frames.select_sequences(origin, after.next()..=next))?;
+    tracing::debug!("shipping frames from a damaged segment");
+    span.truncate_frames(max_bytes.min(TARGET_MESSAGE_BYTES))
 }
 
 /// Yields the entries of `range`, which lies in one segment, without those that await a replacement.

@@ -1,16 +1,21 @@
 //! Pins the log of one snapshot, so that a client can copy it (journal/backup.md).
 
 use recallstore_model::{ErrorCode, KeyId, Shard, StoreError, Timestamp, VersionVector};
-use recallstore_storage::{LogRange, SalvageFile, StoredPage, read_synced_sequences};
+use recallstore_storage::{LogRange, SalvageFile, StoredPage, Volume, read_synced_sequences};
 
-use crate::Replica;
+use super::Store;
+use crate::compaction::Compactor;
+use crate::faults::FaultReporter;
+use crate::readiness::ReadinessGate;
+use crate::repair::salvage_catalog::SalvageCatalog;
+use crate::shared_core::SharedCore;
 use crate::store::snapshot::Snapshot;
 
 const PAGE_BYTES: usize = 4 << 20;
 
 /// Holds open segment files, and none of the snapshot's memory.
 pub struct PinnedLog {
-    /// For `Replica::is_generation_erased`.
+    /// For `LogPinner::is_generation_erased`.
     pub generation: u64,
     /// The stored shard. During a cleanup, the pages also have some entries outside it.
     pub shard: Shard,
@@ -23,7 +28,19 @@ pub struct PinnedLog {
     pub may_lack_deletes: bool,
 }
 
-impl Replica {
+/// Invariant: a pinned log has every entry of its watermark, unless it is pinned as corrupt.
+#[derive(Clone, Copy)]
+pub struct LogPinner<'a> {
+    pub(crate) volume: &'a Volume,
+    pub(crate) store: &'a Store,
+    pub(crate) core: &'a SharedCore,
+    pub(crate) readiness: &'a ReadinessGate,
+    pub(crate) faults: &'a FaultReporter,
+    pub(crate) compactor: &'a Compactor,
+    pub(crate) catalog: &'a SalvageCatalog,
+}
+
+impl LogPinner<'_> {
     /// Whether a log that was pinned at `generation` may have erased content, and must not be served.
     pub fn is_generation_erased(&self, generation: u64) -> bool {
         self.compactor.is_generation_erased(generation)
@@ -35,14 +52,14 @@ impl Replica {
         let earlier_clean_time = self.get_backup_clean_time();
         let generation = self.compactor.get_log_generation();
         let build_error = |message: String| StoreError::new(ErrorCode::CatchingUp, message);
-        let files = (self.repairer.list_salvage_contents())
+        let files = (self.catalog.list_contents())
             .ok_or_else(|| build_error("the salvage files are being scanned".into()))?;
-        let salvage_pages = SalvageFile::split_into_pages(&self.volume, &files, PAGE_BYTES)
+        let salvage_pages = SalvageFile::split_into_pages(self.volume, &files, PAGE_BYTES)
             .map_err(|error| build_error(format!("cannot open a salvage file: {error}")))?;
         // Loaded last, because entries move from the salvage files into the log.
         let snapshot = self.store.load_snapshot();
         let mut watermark = snapshot.watermark.clone();
-        watermark.extend(read_synced_sequences(&self.volume));
+        watermark.extend(read_synced_sequences(self.volume));
         watermark.extend(files.iter().flat_map(|(_, contents)| contents.synced.iter()));
         if !(snapshot.missing_dependencies.iter())
             .all(|(origin, last)| watermark.contains(origin, last))
@@ -51,7 +68,7 @@ impl Replica {
         }
         let mut pages = snapshot.log.split_into_pages(snapshot.log.range(), PAGE_BYTES);
         pages.extend(salvage_pages);
-        pages.iter_mut().for_each(|page| page.tolerate_read_errors(&self.volume));
+        pages.iter_mut().for_each(|page| page.tolerate_read_errors(self.volume));
         Ok(PinnedLog {
             generation,
             shard: Shard::clone(&snapshot.stored_shard),
@@ -72,12 +89,12 @@ impl Replica {
         let earlier_clean_time = self.get_backup_clean_time();
         // Loaded first, so that the snapshot is at least as new.
         let generation = self.compactor.get_log_generation();
-        if allow_stale && self.repairer.has_salvage_files() {
+        if allow_stale && self.faults.has_salvage_files() {
             let message = "a corrupt entry keeps later ones out of the log; set allow_corrupt";
             return Err(StoreError::new(ErrorCode::Repairing, message));
         }
         let stale = Some(self.store.load_snapshot()).filter(|any| allow_stale && any.is_complete());
-        let snapshot = stale.map_or_else(|| self.load_ready_snapshot(), Ok)?;
+        let snapshot = stale.map_or_else(|| self.readiness.load_ready_snapshot(), Ok)?;
         if !allow_stale {
             snapshot.check_readable()?;
         }
@@ -101,7 +118,7 @@ impl Replica {
 
     /// It can rise and fall at any time, so the lower reading from before and after a pin counts.
     fn get_backup_clean_time(&self) -> Timestamp {
-        self.update_core(|core, _| core.replicator.get_backup_clean_time())
+        self.core.update(|core, _| core.replicator.get_backup_clean_time())
     }
 }
 

@@ -7,9 +7,9 @@ use super::backlog::{is_exempt_request, limit_peer_backlog};
 use super::queue::{LocalWrite, QueueLoad};
 use super::{IndexBacklog, PreparedWrite};
 use crate::MemoryPressure;
-use crate::control::membership::is_member_change;
 use crate::control::state::ControlState;
 use crate::store::disk_space::{DiskSpace, SpaceBudget, WriteClass};
+use crate::write::request::is_member_change;
 
 /// The load of this replica and its peers at the submission of one write.
 pub(super) struct LoadSample {

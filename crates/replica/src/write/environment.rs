@@ -5,7 +5,7 @@ use recallstore_storage::{LogWriter, RowKey};
 
 use crate::read::environment::ReadEnvironment;
 use crate::time::DateOffset;
-use crate::{MemoryPressure, Replica, WriteAction};
+use crate::{MemoryPressure, WriteAction};
 
 /// None of these methods takes the replica's central lock, except to report corruption.
 pub(crate) trait WriteEnvironment: ReadEnvironment {
@@ -20,36 +20,4 @@ pub(crate) trait WriteEnvironment: ReadEnvironment {
     fn run_log_maintenance(&self, writer: &mut LogWriter);
     /// Reports a published entry without its content, which may have become a winner.
     fn report_header_only_entry(&self);
-}
-
-impl WriteEnvironment for Replica {
-    fn get_memory_pressure(&self) -> MemoryPressure {
-        Replica::get_memory_pressure(self)
-    }
-
-    fn has_failed_flush(&self) -> bool {
-        self.lsm.has_failed_flush()
-    }
-
-    fn measure_date_offset(&self) -> DateOffset {
-        Replica::measure_date_offset(self)
-    }
-
-    fn check_clock_for_erase(&self, action: &WriteAction) -> Result<(), StoreError> {
-        Replica::check_clock_for_erase(self, action)
-    }
-
-    fn check_repaired_updates(&self, frame: &Entries, keys: &[RowKey]) -> Result<(), StoreError> {
-        Replica::check_repaired_updates(self, frame, keys)
-    }
-
-    fn run_log_maintenance(&self, writer: &mut LogWriter) {
-        self.repair_synced_files(writer);
-        self.compactor.seal_log_on_request(writer);
-        self.repairer.update_fences.activate_fences();
-    }
-
-    fn report_header_only_entry(&self) {
-        self.repairer.header_only_winners.request_scan();
-    }
 }

@@ -44,11 +44,11 @@ fn write_random_history(harness: &Harness, rng: &mut Rng) {
 
 fn digest_assistants(harness: &Harness) -> BTreeMap<String, AssistantDigest> {
     let cut = harness.replica.get_status().watermark;
-    harness.replica.digest_assistants(0..=u64::MAX, &cut, &mut |_| Ok(())).unwrap()
+    harness.replica.auditor().digest_assistants(0..=u64::MAX, &cut, &mut |_| Ok(())).unwrap()
 }
 
 fn check_replica(harness: &Harness, expected: &BTreeMap<String, AssistantDigest>) {
-    let report = harness.replica.run_audit().unwrap();
+    let report = harness.replica.auditor().run_audit().unwrap();
     assert_eq!(report.violations, Vec::<String>::new());
     assert_eq!(report.row_count, expected.values().map(|digest| digest.memory_count).sum::<u64>());
     assert_eq!(digest_assistants(harness), *expected);
@@ -105,5 +105,5 @@ fn a_child_logs_only_its_own_entries_of_a_received_frame() {
     assert_eq!(harness.replica.get_status().watermark.get(get_origin(1).incarnation), Sequence(4));
     assert!(harness.has_stored_text(&format_text("a")));
     assert!(!harness.has_stored_text(&format_text("x")));
-    assert_eq!(harness.replica.run_audit().unwrap().violations, Vec::<String>::new());
+    assert_eq!(harness.replica.auditor().run_audit().unwrap().violations, Vec::<String>::new());
 }

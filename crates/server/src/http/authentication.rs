@@ -49,10 +49,10 @@ impl Api {
         let refuse_unknown =
             || refuse_key("the key in the Authorization header is not a key of this cluster");
         let id = parse_key_id(text).ok_or_else(refuse_unknown)?;
-        let state = self.replica.find_key(id)?;
+        let state = self.replica.keys().find_key(id)?;
         let key = state.key.filter(|key| hash == key.record.hash).ok_or_else(refuse_unknown)?;
         key.check_not_revoked()?;
-        self.replica.check_lost_revocations()?;
+        self.replica.keys().check_lost_revocations()?;
         Ok(Caller::Key(key))
     }
 

@@ -140,7 +140,7 @@ impl Api {
                 return Round::Pending(link.peer);
             }
         }
-        if let Some(name) = self.replica.find_reconnecting_peer() {
+        if let Some(name) = self.replica.members().find_reconnecting_peer() {
             sleep(RETRY_INTERVAL).await;
             return Round::Pending(name);
         }

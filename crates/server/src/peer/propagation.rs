@@ -20,7 +20,7 @@ pub(crate) async fn wait_for_peers(
 ) -> Vec<ReplicaName> {
     loop {
         let (names, are_connected): (_, Vec<bool>) =
-            replica.list_pending_peers(entries).into_iter().unzip();
+            replica.keys().list_pending_peers(entries).into_iter().unzip();
         if !are_connected.contains(&true) || Instant::now() >= deadline {
             return names;
         }

@@ -83,7 +83,7 @@ pub(crate) fn record_members(
         loop {
             shards.publish_own_record(&replica);
             shards.save_map(&config);
-            let mut members = replica.list_confirmed_members(&recorded);
+            let mut members = replica.members().list_confirmed_members(&recorded);
             members.retain(|member| config.members.iter().all(|listed| listed.name != member.name));
             if members != recorded {
                 let result = write_added_members(&config, &members);

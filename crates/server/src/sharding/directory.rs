@@ -184,8 +184,8 @@ impl ShardDirectory {
         // A replica that is not ready can list itself without an addition, or assume its removal.
         if replica.check_ready().is_ok() && current.id == state.served().id {
             // A removal that is confirmed between these calls is published by the next one.
-            change.removed = replica.list_removed_members();
-            change.members = replica.list_confirmed_members(&current.members);
+            change.removed = replica.members().list_removed_members();
+            change.members = replica.members().list_confirmed_members(&current.members);
             let is_listed =
                 |members: &[Member], name| members.iter().any(|member| member.name == name);
             change.removed.retain(|name| !is_listed(&change.members, *name) && *name != own.name);

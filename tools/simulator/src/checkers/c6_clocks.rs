@@ -39,12 +39,15 @@ fn measure_offset(simulation: &Simulation, time: Timestamp) -> i64 {
 }
 
 pub fn measure_version_offset(simulation: &Simulation, node: usize) -> Option<i64> {
-    Some(measure_offset(simulation, simulation.get_replica(node).get_time()?))
+    Some(measure_offset(simulation, simulation.get_replica(node).clocks().get_time()?))
 }
 
 /// Returns the nanoseconds by which the replica's date is ahead of the true time.
 fn measure_date_error(simulation: &Simulation, node: usize) -> i64 {
-    measure_offset(simulation, Timestamp(simulation.get_replica(node).get_date().0 as u64 * 1000))
+    measure_offset(
+        simulation,
+        Timestamp(simulation.get_replica(node).clocks().get_date().0 as u64 * 1000),
+    )
 }
 
 /// Call before the process's watermark changes from `previous` to `watermark`.

@@ -1,7 +1,6 @@
 //! M1: a replica's members follow from its configuration and its log, and all replicas converge.
 
 use recallstore_model::MemberChange;
-use recallstore_replica::Replica;
 
 use crate::Simulation;
 use crate::model::{get_entry_id, holds_entry};
@@ -29,7 +28,7 @@ pub fn derive_membership(simulation: &Simulation, node: usize, other: usize) -> 
         // Only a start reads changes from the disk. W4 bounds how long a replica may report damage.
         let may_be_hidden = machine.has_had_bit_flip
             && holds_entry(&process.watermark_at_start, entry)
-            && process.replica.has_hidden_member_changes();
+            && process.replica.members().has_hidden_member_changes();
         let is_lost = simulation.observations.losses.abandoned.contains(&get_entry_id(entry));
         let is_readable = !may_be_hidden && !is_lost;
         match change {
@@ -47,7 +46,7 @@ pub fn derive_membership(simulation: &Simulation, node: usize, other: usize) -> 
 
 /// Call after each tick.
 pub fn check_known_members(simulation: &mut Simulation, node: usize) {
-    let known = simulation.call_replica(node, Replica::list_members);
+    let known = simulation.call_replica(node, |replica| replica.members().list_members());
     for other in (0..simulation.nodes.len()).filter(|other| *other != node) {
         let expected = derive_membership(simulation, node, other);
         if known.contains(&simulation.nodes[other].member) {
@@ -70,6 +69,6 @@ pub fn check_final_members(simulation: &mut Simulation, node: usize) {
     let mut expected: Vec<_> =
         simulation.list_nodes().map(|node| simulation.nodes[node].member.clone()).collect();
     expected.sort();
-    let actual = simulation.call_replica(node, Replica::list_members);
+    let actual = simulation.call_replica(node, |replica| replica.members().list_members());
     require!("M1", actual == expected, "node {node} has the members {actual:?}, not {expected:?}");
 }

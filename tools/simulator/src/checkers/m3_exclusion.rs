@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use recallstore_replica::Replica;
-
 use crate::Simulation;
 
 /// Exceeds the contact timeout, after which a replica may serve without all its peers.
@@ -18,7 +16,7 @@ pub fn check_removed_nodes(simulation: &mut Simulation) {
         simulation.start_retired_node(node);
         simulation.run_for(OBSERVATION_DURATION);
         if simulation.is_responsive(node) {
-            let known = simulation.call_replica(node, Replica::list_members);
+            let known = simulation.call_replica(node, |replica| replica.members().list_members());
             let knows_member = simulation
                 .list_nodes()
                 .any(|other| known.contains(&simulation.nodes[other].member));

@@ -89,7 +89,7 @@ fn derive_served_shard(
     });
     let Some((record, id)) = activations.next() else { return Some(stored) };
     let is_hidden = machine.has_had_bit_flip
-        && simulation.get_process(node).replica.has_hidden_member_changes()
+        && simulation.get_process(node).replica.members().has_hidden_member_changes()
         || simulation.observations.losses.abandoned.contains(id);
     (!is_hidden).then(|| select_child(&record.plan, &machine.member))
 }

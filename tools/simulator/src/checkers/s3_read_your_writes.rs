@@ -1,7 +1,7 @@
 //! S3: a read with a token reflects every acknowledged write of its session.
 
 use recallstore_model::{ErrorCode, MemberChange};
-use recallstore_replica::{ReadContext, Replica, SessionLoss};
+use recallstore_replica::{ReadContext, SessionLoss};
 
 use crate::Simulation;
 use crate::clients::Session;
@@ -42,7 +42,7 @@ pub fn check_session_loss(
     session: usize,
     loss: &SessionLoss,
 ) {
-    let known = simulation.get_replica(node).list_members();
+    let known = simulation.get_replica(node).members().list_members();
     let stored_id = simulation.get_stored_shard(node).id;
     let session = &mut simulation.clients.sessions[session];
     for write in &loss.lost_writes {
@@ -78,8 +78,9 @@ pub fn check_session_loss(
 
 /// A converged replica must serve every session, after telling it of its lost writes.
 pub fn check_tokens_are_served(simulation: &mut Simulation, node: usize) {
-    let reports =
-        simulation.call_replica(node, Replica::list_losses).expect("the replica is ready");
+    let reports = simulation
+        .call_replica(node, |replica| replica.losses().list_losses())
+        .expect("the replica is ready");
     for session in 0..simulation.clients.sessions.len() {
         let mut result = simulation.get_text_in_session(session, node, "absent");
         let entries = &mut simulation.clients.sessions[session].acknowledged_entries;

@@ -37,7 +37,7 @@ pub fn check_served_parents(
     for (origin, sequence) in
         parents.filter(|&(origin, sequence)| !watermark.contains(origin, sequence))
     {
-        let members = simulation.get_replica(node).list_members();
+        let members = simulation.get_replica(node).members().list_members();
         let is_origin_running = simulation.nodes.iter().any(|machine| {
             members.contains(&machine.member)
                 && machine.process.as_ref().is_some_and(|process| process.incarnation == origin)

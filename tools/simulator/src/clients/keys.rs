@@ -70,8 +70,11 @@ impl Simulation {
             Some(TimeSample { server_time, received_at }) => {
                 Timestamp(server_time.0 + (self.now - received_at).as_nanos() as u64)
             }
-            None => (self.is_responsive(node).then(|| self.get_replica(node).get_time()).flatten())
-                .unwrap_or(compute_wall_time(self.now, 0)),
+            None => (self
+                .is_responsive(node)
+                .then(|| self.get_replica(node).clocks().get_time())
+                .flatten())
+            .unwrap_or(compute_wall_time(self.now, 0)),
         }
     }
 

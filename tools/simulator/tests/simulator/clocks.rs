@@ -33,7 +33,8 @@ fn start_after_wrong_clocks(offset_nanoseconds: i64) -> Simulation {
 fn entries_from_wrong_clocks_are_overwritten_deleted_erased_and_purged_on_time() {
     for offset_nanoseconds in [DAY_NANOSECONDS, -DAY_NANOSECONDS] {
         let mut cluster = start_after_wrong_clocks(offset_nanoseconds);
-        let [right, corrected] = [0, 3].map(|node| cluster.get_replica(node).get_time().unwrap().0);
+        let [right, corrected] =
+            [0, 3].map(|node| cluster.get_replica(node).clocks().get_time().unwrap().0);
         assert!(u128::from(right.abs_diff(corrected)) < SECOND.as_nanos() / 4);
 
         cluster.put_memory(0, IDS[0], "tea").unwrap();
@@ -133,8 +134,9 @@ fn a_region_that_follows_a_fast_clock_refuses_erases_until_the_others_follow_it(
 #[test]
 fn a_region_whose_wall_clocks_went_back_reports_that_until_the_heal() {
     let mut cluster = Simulation::start_cluster(&[2, 2]);
-    let list_flags =
-        |cluster: &Simulation| [0, 2, 3].map(|node| cluster.get_replica(node).is_clock_behind());
+    let list_flags = |cluster: &Simulation| {
+        [0, 2, 3].map(|node| cluster.get_replica(node).clocks().is_clock_behind())
+    };
     cluster.check_recovery();
     cluster.restart_region_with_clocks(2, -DAY_NANOSECONDS, UNTIL_HEALED);
     cluster.run_for(3 * SECOND);

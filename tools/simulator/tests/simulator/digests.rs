@@ -17,7 +17,8 @@ fn compute_digests(
     boundary: u64,
 ) -> RequestResult<BTreeMap<String, AssistantDigest>> {
     cluster.call_replica(node, |replica| {
-        let digest_slice = |hashes| replica.digest_assistants(hashes, cut, &mut |_| Ok(()));
+        let digest_slice =
+            |hashes| replica.auditor().digest_assistants(hashes, cut, &mut |_| Ok(()));
         let mut digests = digest_slice(0..=boundary - 1)?;
         digests.extend(digest_slice(boundary..=u64::MAX)?);
         Ok(digests)
@@ -82,7 +83,8 @@ fn a_digest_at_an_earlier_watermark_equals_the_audit_of_that_time_or_is_refused(
             } else {
                 run_random_step(&mut cluster, node, &mut rng);
             }
-            audits.push(cluster.call_replica(node, |replica| replica.run_audit()).unwrap());
+            audits
+                .push(cluster.call_replica(node, |replica| replica.auditor().run_audit()).unwrap());
             for audit in audits.iter().rev().take(12) {
                 match compute_digests(&mut cluster, node, &audit.watermark, rng.u64(1..)) {
                     Ok(digests) => {

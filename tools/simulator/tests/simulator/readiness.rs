@@ -168,7 +168,7 @@ fn an_interrupted_catch_up_refuses_reads_again_after_the_heal() {
     cluster.run_for(SECOND / 2);
     assert_eq!(cluster.get_text(2, "drink"), Err(CatchingUp));
     assert!(cluster.get_replica(2).probe_readiness().is_err());
-    assert!(cluster.get_replica(2).find_key(KeyId { number: 0, checksum: 0 }).is_err());
+    assert!(cluster.get_replica(2).keys().find_key(KeyId { number: 0, checksum: 0 }).is_err());
     assert_eq!(cluster.put_memory(2, "food", "rice"), Ok(()));
     cluster.check_recovery();
     assert_eq!(cluster.get_text(2, "drink").unwrap(), "coffee");

@@ -180,10 +180,10 @@ fn writes_wait_for_the_links_that_a_detach_closes() {
     cluster.send_split_request(0, ShardId::ROOT, &request);
     run_until_phase(&mut cluster, 0, SplitPhase::Detached);
     assert!(cluster.get_replica(0).list_links().is_empty());
-    assert!(cluster.get_replica(0).find_reconnecting_peer().is_some());
+    assert!(cluster.get_replica(0).members().find_reconnecting_peer().is_some());
     put_text(&mut cluster, 0, LOWER, "written without a link").unwrap();
     cluster.check_recovery();
-    assert_eq!(cluster.get_replica(0).find_reconnecting_peer(), None);
+    assert_eq!(cluster.get_replica(0).members().find_reconnecting_peer(), None);
 }
 
 /// The others cannot pass the barrier without the new disk, which links to none of them.

@@ -102,7 +102,7 @@ fn members_that_forgot_an_addition_do_not_serve_without_an_omitted_write() {
     }
     restart_without_first_write(&mut cluster, &[0, 1]);
     cluster.run_for(20 * SECOND);
-    assert_eq!(cluster.get_replica(0).list_members().len(), 2);
+    assert_eq!(cluster.get_replica(0).members().list_members().len(), 2);
     assert_eq!(cluster.get_text_in_session(session, 0, "first"), Err(CatchingUp));
 
     cluster.check_recovery();
@@ -219,7 +219,13 @@ fn a_write_on_a_process_that_the_replica_has_not_met_is_not_lost() {
     cluster.start_process(1);
     cluster.run_for(SECOND * 5 / 4);
     put_in_session(&mut cluster, session, 1, "drink");
-    assert!(cluster.get_replica(0).start_loss_check(cluster.get_token(session)).is_some());
+    assert!(
+        cluster
+            .get_replica(0)
+            .session_losses()
+            .start_loss_check(cluster.get_token(session))
+            .is_some()
+    );
     assert_eq!(cluster.get_text_in_session(session, 0, "drink"), Err(BehindToken));
     cluster.check_recovery();
 }

@@ -90,7 +90,7 @@ impl Api {
                 body.executor.reserve_memory(page.byte_count).await?;
                 let result = body.executor.run_job(move || page.read_unverified()).await?;
                 // After the read, during which an erasure may have been confirmed.
-                if self.replica.is_generation_erased(generation) {
+                if self.replica.log_pinner().is_generation_erased(generation) {
                     self.backups.close_backup(id);
                     let message = format!(
                         "backup {id} was closed because an erasure removed content that it includes; \
@@ -117,9 +117,9 @@ impl Api {
         let pin_log = move || {
             let since = VersionVector::from(&request.since);
             if request.allow_corrupt {
-                self.replica.pin_corrupt_log(&since)
+                self.replica.log_pinner().pin_corrupt_log(&since)
             } else {
-                self.replica.pin_log(&since, request.allow_stale)
+                self.replica.log_pinner().pin_log(&since, request.allow_stale)
             }
         };
         let PinnedLog {
@@ -147,7 +147,7 @@ impl Api {
                 range_start: shard.range.start,
                 range_end: shard.range.end,
                 origin: config.origin,
-                created_at: self.replica.get_date(),
+                created_at: self.replica.clocks().get_date(),
                 watermark: watermark.iter().collect(),
                 active_key_ids: active_key_ids.iter().map(ToString::to_string).collect(),
             },

@@ -10,8 +10,10 @@ use crate::http::response::render_small_json;
 use crate::http::{Api, ApiResult};
 
 pub(in crate::http) async fn list_losses(api: &'static Api, body: &mut RequestBody) -> ApiResult {
-    let reports =
-        body.executor.call_replica(Workload::Blocking, |_| api.replica.list_losses()).await?;
+    let reports = body
+        .executor
+        .call_replica(Workload::Blocking, |_| api.replica.losses().list_losses())
+        .await?;
     let losses = reports.into_iter().map(describe_loss).collect();
     Ok(render_small_json(&LossesResponse { losses }))
 }
@@ -24,7 +26,7 @@ pub(in crate::http) async fn accept_losses(api: &'static Api, body: &mut Request
         LossId::parse(id).ok_or_else(build_error)
     };
     let ids = request.ids.iter().map(parse_id).collect::<ApiResult<Vec<_>>>()?;
-    let prepare_write = move |mode| api.replica.prepare_loss_acceptance(&ids, mode);
+    let prepare_write = move |mode| api.replica.losses().prepare_loss_acceptance(&ids, mode);
     let write = body.executor.call_replica(Workload::Blocking, prepare_write).await?;
     let response = body.executor.commit_write(write).await?;
     // The operator's next request may reach another member.

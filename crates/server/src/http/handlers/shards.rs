@@ -33,7 +33,7 @@ pub(in crate::http) async fn split_shard(
         upper_members,
         allows_single_member_regions: allow_single_member_regions,
     };
-    let prepare_split = move || api.replica.prepare_split(parent_id, &request);
+    let prepare_split = move || api.replica.members().prepare_split(parent_id, &request);
     let SplitProposal { plan, write } = body.executor.run_job(prepare_split).await??;
     if let Some(write) = write.filter(|_| !dry_run) {
         body.executor.commit_write(write).await?;

@@ -66,7 +66,8 @@ impl RoutedRequest<'_, '_> {
             }
         };
         let result = result.or_else(|failure| subrequests.render_failure(failure));
-        let time = subrequests.latest_time.max(self.api.replica.get_time().map(|time| time.0));
+        let time =
+            subrequests.latest_time.max(self.api.replica.clocks().get_time().map(|time| time.0));
         self.body.peeked = body;
         let mut response = result?;
         if let Some(time) = time {

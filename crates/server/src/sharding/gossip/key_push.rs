@@ -67,7 +67,7 @@ impl Gossip {
             queue.last_sent_at = Some(Instant::now());
             queue.open_batch.take().expect("only this task closes its batch")
         };
-        let table = self.replica.load_key_table();
+        let table = self.replica.keys().load_key_table();
         let call = &Call::PushKeys(ids.into_iter().filter_map(|id| table.find_copy(id)).collect());
         let targets = records.iter().filter(|record| pending.borrow().contains(&record.id));
         let push =
@@ -104,8 +104,8 @@ impl Gossip {
         let deadline = Instant::now() + PROPAGATION_TIMEOUT;
         self.add_key_copies(copies);
         loop {
-            self.replica.check_keys_current()?;
-            if let Some(entries) = self.replica.find_key_entries(copies) {
+            self.replica.keys().check_keys_current()?;
+            if let Some(entries) = self.replica.keys().find_key_entries(copies) {
                 return Ok(wait_for_peers(&self.replica, &entries, deadline).await.is_empty());
             } else if Instant::now() >= deadline {
                 let message = "this replica could not log the keys in time";

@@ -106,7 +106,7 @@ impl Gossip {
                     partners.remove_partner(partner.name);
                 }
             }
-            if self.replica.load_key_table().has_unlogged_copies() {
+            if self.replica.keys().load_key_table().has_unlogged_copies() {
                 self.unlogged_keys.notify_one();
             }
             sleep_until(next_round_at).await;
@@ -188,7 +188,7 @@ impl Gossip {
         Digests {
             version_clock: self.replica.peer_path().build_version_report(),
             map_digest: self.shards.borrow_view().map_digest,
-            key_digest: self.replica.load_key_table().compute_digest(),
+            key_digest: self.replica.keys().load_key_table().compute_digest(),
         }
     }
 
@@ -218,7 +218,7 @@ impl Gossip {
     async fn pull_keys(&'static self, member: &Member, bucket_digests: &[u64]) -> Result<()> {
         let mut buckets = 0..bucket_digests.len().min(KEY_BUCKET_COUNT);
         loop {
-            let table = self.replica.load_key_table();
+            let table = self.replica.keys().load_key_table();
             let differs =
                 |bucket: &usize| table.get_bucket_digests()[*bucket] != bucket_digests[*bucket];
             let selected = buckets.by_ref().filter(differs).take(BUCKETS_PER_CALL);
@@ -236,7 +236,7 @@ impl Gossip {
     }
 
     fn add_key_copies(&self, copies: &[KeyCopy]) {
-        self.replica.add_key_copies(copies);
+        self.replica.keys().add_key_copies(copies);
         self.unlogged_keys.notify_one();
     }
 
@@ -246,7 +246,7 @@ impl Gossip {
         loop {
             self.unlogged_keys.notified().await;
             while let Ok(Ok(Some(write))) =
-                spawn_blocking(|| self.replica.prepare_key_copies(fastrand::u64(..))).await
+                spawn_blocking(|| self.replica.keys().prepare_key_copies(fastrand::u64(..))).await
             {
                 let (sender, receiver) = oneshot::channel();
                 self.replica.submit_write(write, Box::new(|result| _ = sender.send(result)));

@@ -22,8 +22,8 @@ impl Gossip {
                 encode_response(&())
             }
             Call::PullKeys(buckets) => {
-                let has_current_keys = self.replica.check_keys_current().is_ok();
-                let table = self.replica.load_key_table();
+                let has_current_keys = self.replica.keys().check_keys_current().is_ok();
+                let table = self.replica.keys().load_key_table();
                 let copies = buckets.iter().flat_map(|(bucket, known)| {
                     table.list_missing_copies(usize::from(*bucket) % KEY_BUCKET_COUNT, known)
                 });
@@ -59,14 +59,14 @@ impl Gossip {
     fn build_comparison(&self, caller: &Digests) -> Comparison {
         self.replica.peer_path().handle_version_report(caller.version_clock);
         // Checked first, so that the digests are those of current keys.
-        let has_current_keys = self.replica.check_keys_current().is_ok();
+        let has_current_keys = self.replica.keys().check_keys_current().is_ok();
         let digests = self.build_digests();
         let (mut records, mut bucket_digests) = (Vec::new(), Vec::new());
         if digests.map_digest != caller.map_digest {
             records = self.shards.borrow_view().map.records().to_vec();
         }
         if digests.key_digest != caller.key_digest {
-            bucket_digests = self.replica.load_key_table().get_bucket_digests().to_vec();
+            bucket_digests = self.replica.keys().load_key_table().get_bucket_digests().to_vec();
         }
         Comparison { digests, records, bucket_digests, has_current_keys }
     }
