@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use base64_simd::URL_SAFE_NO_PAD;
 use recallstore_api::headers::{Header, Headers};
-use recallstore_model::{ErrorCode, KeyId, StoreError, hash_parts};
-use recallstore_replica::{ApiKey, Host};
+use recallstore_model::{ErrorCode, KeyId, StoreError, TokenKey, hash_parts};
+use recallstore_replica::{ApiKey, Host, Replica};
 
-use super::{Api, ApiResult};
+use super::ApiResult;
+use crate::host::ProcessHost;
 
 const PREFIX: &str = "rs_";
 const KEY_BYTES: usize = 60;
@@ -25,9 +26,19 @@ pub(super) enum Caller {
     Key(Arc<ApiKey>),
 }
 
-impl Api {
+/// Invariant: it accepts a key other than the root key only while the replica can lack no
+/// revocation of it.
+pub(super) struct Authenticator {
+    pub replica: Arc<Replica>,
+    pub host: Arc<ProcessHost>,
+    pub admin_key_hash: blake3::Hash,
+    /// The secret from which keys are derived.
+    pub token_key: TokenKey,
+}
+
+impl Authenticator {
     /// Counts one request of `caller`. A request that is forwarded counts only on its target.
-    pub(super) fn check_rate_limit(&self, caller: &Caller) -> ApiResult<()> {
+    pub fn check_rate_limit(&self, caller: &Caller) -> ApiResult<()> {
         if let Caller::Key(key) = caller
             && let Some(rate) = key.record.rate_limit
             && !try_admit_request(&key.next_request_at, rate, self.host.get_monotonic_time())
@@ -39,7 +50,7 @@ impl Api {
         Ok(())
     }
 
-    pub(super) fn identify_caller(&self, headers: &Headers) -> ApiResult<Caller> {
+    pub fn identify_caller(&self, headers: &Headers) -> ApiResult<Caller> {
         let text = parse_bearer_key(headers)?;
         // `blake3::Hash` compares in constant time.
         let hash = blake3::hash(text);
@@ -57,7 +68,7 @@ impl Api {
     }
 
     /// Returns a key's id and text. Equal seeds give equal keys on all members.
-    pub(super) fn derive_key(&self, seed: &[u8]) -> (KeyId, String) {
+    pub fn derive_key(&self, seed: &[u8]) -> (KeyId, String) {
         let secret = blake3::derive_key("recallstore API key", &self.token_key.0);
         let hash = blake3::keyed_hash(&secret, seed);
         let (number, secret) = hash.as_bytes().split_first_chunk().expect("the hash has 32 bytes");
@@ -65,7 +76,7 @@ impl Api {
         (id, format!("{PREFIX}{id}_{}", URL_SAFE_NO_PAD.encode_to_string(secret)))
     }
 
-    pub(super) fn build_key_id(&self, number: u64) -> KeyId {
+    pub fn build_key_id(&self, number: u64) -> KeyId {
         let cluster_id = self.replica.config().cluster_id;
         let hash = hash_parts(&[&cluster_id.0.to_le_bytes(), &number.to_le_bytes()]);
         KeyId { number, checksum: u128::from_le_bytes(hash) as u32 }

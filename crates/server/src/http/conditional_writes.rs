@@ -11,16 +11,17 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use recallstore_model::{Dependencies, ErrorCode, Incarnation, ReplicaName, Sequence, StoreError};
-use recallstore_replica::{ExecutionMode, Link, PreparedWrite, RequestResult, VersionBound};
+use recallstore_replica::{ExecutionMode, Link, PreparedWrite, Replica, RequestResult};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::ApiResult;
 use super::execution::{RequestExecutor, Workload};
-use super::memory_locks::{LockRequest, Ticket};
-use super::{Api, ApiResult};
+use super::memory_locks::{LockRequest, MemoryLocks, Ticket};
 use crate::activity::Phase;
-use crate::peer::rpc::{CallResult, PeerRequest};
+use crate::host::ProcessHost;
+use crate::peer::rpc::{CallResult, LockQuery, PeerRequest};
 
 /// It exceeds the 2 s after which the link to a silent member is closed.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
@@ -28,12 +29,6 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 /// The pause after a member has failed to answer on a link that is still open.
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct LockQuery {
-    ticket_number: u64,
-    bounds: Vec<VersionBound>,
-}
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct LockAnswer {
@@ -49,11 +44,22 @@ enum Round {
     Pending(ReplicaName),
 }
 
-impl Api {
+/// Invariant: a write holds its lock only after every linked member has granted it.
+pub(super) struct EntityTagLocker {
+    memory_locks: MemoryLocks,
+    replica: Arc<Replica>,
+    host: Arc<ProcessHost>,
+}
+
+impl EntityTagLocker {
+    pub fn new(replica: Arc<Replica>, host: Arc<ProcessHost>) -> Self {
+        Self { memory_locks: MemoryLocks::default(), replica, host }
+    }
+
     /// Returns `write`, or a newer result of `prepare`, with the lock that its ETags need. The
     /// caller must keep the lock until the write is visible on this replica, or refused.
     /// `request_bytes` is the request's memory without a plan.
-    pub(super) async fn lock_entity_tags<F>(
+    pub async fn lock_entity_tags<F>(
         &'static self,
         mut write: PreparedWrite,
         (workload, request_bytes, prepare): (Workload, usize, F),
@@ -167,7 +173,7 @@ impl Api {
     }
 
     /// Answers the `query` of member `peer`.
-    pub(super) async fn answer_lock_query(
+    pub async fn answer_lock_query(
         &'static self,
         peer: ReplicaName,
         query: LockQuery,

@@ -46,7 +46,7 @@ impl Exchange {
         headers: &Headers,
         needs_stream: bool,
     ) -> Option<Self> {
-        let mut caller = api.identify_caller(headers);
+        let mut caller = api.authenticator.identify_caller(headers);
         let tenant = caller
             .as_ref()
             .map_or(Tenant::ANONYMOUS, |caller| Tenant::from_key_scope(caller.scope()));
@@ -54,7 +54,7 @@ impl Exchange {
         count_request();
         let open_request = connection.start_request(tenant);
         let mut stream_permit =
-            needs_stream.then(|| api.pools.streams.try_acquire(tenant, 1)).flatten();
+            needs_stream.then(|| api.runtime.pools.streams.try_acquire(tenant, 1)).flatten();
         let is_beyond_share = needs_stream && stream_permit.is_none();
         if is_beyond_share {
             if caller.is_err() || may_repeat_write(headers) {
@@ -63,7 +63,7 @@ impl Exchange {
             // Proxies report a reset as 500, which would leave a write's outcome unknown.
             let message = "the key has too many concurrent requests on shared connections";
             caller = Err(StoreError::new(ErrorCode::Overloaded, message));
-            stream_permit = Some(api.pools.stream_refusals.try_acquire(tenant, 1)?);
+            stream_permit = Some(api.runtime.pools.stream_refusals.try_acquire(tenant, 1)?);
         }
         Some(Self { api, caller, tenant, stream_permit, open_request, is_beyond_share })
     }

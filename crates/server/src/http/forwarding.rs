@@ -1,5 +1,7 @@
 //! Passes a request for another shard's assistant to that shard, and its response back.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use recallstore_api::headers::Header;
@@ -7,9 +9,9 @@ use recallstore_api::message::{Request, RequestHead};
 use recallstore_api::routing::hash_assistant;
 use recallstore_framed::STREAM_WINDOW_BYTES;
 use recallstore_model::{ErrorCode, Role, ShardId, ShardRecord, StoreError};
-use recallstore_replica::RequestError;
+use recallstore_replica::{Replica, RequestError};
 
-use super::authentication::Caller;
+use super::authentication::{Authenticator, Caller};
 use super::authorization::Access;
 use super::body::RequestBody;
 use super::execution::RequestExecutor;
@@ -17,10 +19,11 @@ use super::handlers::shards::render_wrong_shard;
 use super::observation::Observation;
 use super::response::{Content, Response};
 use super::route::{Parameters, ReadRoute, Route};
-use super::{Api, ApiResult, headers};
+use super::{ApiResult, headers};
 use crate::runtime::queue_delay::check_queue_delay;
 use crate::sharding::router::{RemoteContent, RemoteResponse};
 use crate::sharding::transport::RemoteBody;
+use crate::sharding::{ShardDirectory, ShardRouter};
 
 /// How often a request is routed. Each repeat follows the discovery of a split.
 const MAX_ROUTING_COUNT: usize = 8;
@@ -39,10 +42,19 @@ pub(super) enum Destination<'a> {
     WideRead(&'a ReadRoute, &'a Parameters),
 }
 
-impl Api {
+/// Invariant: a forwarded request is marked as direct, so no replica forwards it again.
+pub(super) struct Forwarder {
+    pub replica: Arc<Replica>,
+    pub shards: Arc<ShardDirectory>,
+    pub router: ShardRouter,
+    pub authenticator: &'static Authenticator,
+    pub max_search_bytes: usize,
+}
+
+impl Forwarder {
     /// Returns `None` for a request of this replica's shard. The replica checks its range itself,
     /// so an outdated map causes only a refusal.
-    pub(super) fn find_destination<'a>(
+    pub fn find_destination<'a>(
         &self,
         route: &'a Route,
         parameters: &'a Parameters,
@@ -62,7 +74,7 @@ impl Api {
     /// Converts the `wrong_shard` of a read or write that an activation has overtaken. A caller that
     /// routes directly gets the children, and any other a refusal that it can retry anywhere.
     #[cold]
-    pub(super) fn report_split(&self, error: StoreError, head: &RequestHead) -> ApiResult {
+    pub fn report_split(&self, error: StoreError, head: &RequestHead) -> ApiResult {
         let (path, query) = head.split_target();
         if let Route::Members(_) = Route::parse(head.method.as_str(), path, query)? {
             return Err(error);
@@ -75,13 +87,17 @@ impl Api {
         let view = self.shards.borrow_current_view(&self.replica);
         let parent_id = self.shards.own_shard_id().parent().unwrap_or_default();
         let children = Vec::from_iter(view.map.find_related(parent_id));
-        Ok(render_wrong_shard(self, &self.identify_caller(&head.headers)?, &children))
+        Ok(render_wrong_shard(
+            &self.shards,
+            &self.authenticator.identify_caller(&head.headers)?,
+            &children,
+        ))
     }
 }
 
 /// A request that other replicas may have to answer.
 pub(super) struct RoutedRequest<'a, 'm> {
-    pub api: &'static Api,
+    pub forwarder: &'static Forwarder,
     pub head: &'a RequestHead,
     pub caller: &'a Caller,
     pub body: &'a mut RequestBody,
@@ -109,7 +125,7 @@ impl RoutedRequest<'_, '_> {
         &mut self,
         destination: Destination<'_>,
     ) -> ApiResult<Option<Response>> {
-        let view = self.api.shards.load_view();
+        let view = self.forwarder.shards.load_view();
         let (shard, routing_name, is_write) = match destination {
             Destination::Assistant { name, is_write } => {
                 (view.map.find_owner(name), name, is_write)
@@ -141,19 +157,19 @@ impl RoutedRequest<'_, '_> {
         let request = self.build_request(bytes);
         self.body.executor.mark_forwarded(is_write);
         let hash = hash_assistant(routing_name);
-        let response = self.api.router.send_to_shard(shard, hash, &request, is_write).await?;
+        let response = self.forwarder.router.send_to_shard(shard, hash, &request, is_write).await?;
         convert_response(response, &mut self.body.executor).await
     }
 
     /// Returns `wrong_shard` with `owners` if the request must not leave this shard.
     pub fn start_forwarding(&mut self, owners: &[&ShardRecord]) -> ApiResult<Option<Response>> {
         if headers::parse_direct(&self.head.headers)? {
-            self.api.check_rate_limit(self.caller)?;
-            return Ok(Some(render_wrong_shard(self.api, self.caller, owners)));
+            self.forwarder.authenticator.check_rate_limit(self.caller)?;
+            return Ok(Some(render_wrong_shard(&self.forwarder.shards, self.caller, owners)));
         }
         // A removed replica serves nothing (M3), and gossip no longer updates its map.
-        if self.api.replica.is_leaving() {
-            self.api.replica.check_ready()?;
+        if self.forwarder.replica.is_leaving() {
+            self.forwarder.replica.check_ready()?;
         }
         check_queue_delay(self.body.executor.tenant())?;
         self.observation.set_forwarded();

@@ -3,14 +3,20 @@
 use std::borrow::Cow;
 
 use recallstore_api::headers::{Header, Headers};
+use recallstore_model::limits::{MAX_IDEMPOTENCY_KEY_BYTES, check_range};
 use recallstore_model::{EntityTag, Timestamp, TimestampedKey, Token};
 use recallstore_replica::{Durability, Host, Precondition, WriteOptions};
 
+use super::ApiResult;
+use super::authentication::parse_bearer_key;
 use super::route::{build_value_error, parse_flag};
-use super::{Api, ApiResult};
+use crate::host::ProcessHost;
 
 /// Leaves `token` empty.
-pub(super) fn parse_write_options(headers: &Headers, api: &Api) -> ApiResult<WriteOptions> {
+pub(super) fn parse_write_options(
+    headers: &Headers,
+    host: &ProcessHost,
+) -> ApiResult<WriteOptions> {
     // A client of 0.1.0 relies on this header to keep a delayed attempt from undoing a later write.
     if let Some(value) = headers.get_text(Header::NotAfter) {
         let expected = "absent; upgrade the client, or send a timestamped Idempotency-Key";
@@ -32,8 +38,24 @@ pub(super) fn parse_write_options(headers: &Headers, api: &Api) -> ApiResult<Wri
         is_first_attempt: parse_flag_header(headers, Header::FirstAttempt, "Recall-First-Attempt")?,
         durability,
         unresolved_puts: Vec::new(),
-        received_at: Some(api.host.get_monotonic_time()),
+        received_at: Some(host.get_monotonic_time()),
     })
+}
+
+/// Mixes the caller's key into the idempotency key. Callers then cannot collide, and nobody
+/// can derive a created key from a replica's files.
+pub(super) fn parse_key_write_options(
+    headers: &Headers,
+    host: &ProcessHost,
+) -> ApiResult<WriteOptions> {
+    // A change of keys takes effect at its commit, whatever time the request has.
+    let mut options = WriteOptions { key_time: None, ..parse_write_options(headers, host)? };
+    if let Some(key) = &mut options.idempotency_key {
+        check_range("Idempotency-Key length in bytes", key.len(), 1, MAX_IDEMPOTENCY_KEY_BYTES)?;
+        let secret = blake3::derive_key("recallstore key write", parse_bearer_key(headers)?);
+        *key = blake3::keyed_hash(&secret, key).as_bytes().into();
+    }
+    Ok(options)
 }
 
 pub(super) fn parse_read_for_update(headers: &Headers) -> ApiResult<bool> {

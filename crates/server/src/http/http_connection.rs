@@ -41,7 +41,7 @@ pub(super) async fn serve_http(
 ) {
     let state = slot.state();
     let spawner = StreamSpawner { loops, is_next_refused: Arc::default() };
-    let window_permit = api.pools.large_windows.try_acquire().ok();
+    let window_permit = api.runtime.pools.large_windows.try_acquire().ok();
     let window_bytes =
         if window_permit.is_some() { LARGE_WINDOW_BYTES } else { SMALL_WINDOW_BYTES };
     let window_permit = Mutex::new(window_permit);

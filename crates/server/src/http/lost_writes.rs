@@ -3,9 +3,9 @@
 use std::task::Poll;
 use std::time::Duration;
 
+use recallstore_replica::Replica;
 use tokio::time::{sleep, timeout};
 
-use super::Api;
 use super::response::{Response, render_error};
 use super::session_token::RequestToken;
 
@@ -14,13 +14,16 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns the response for a request whose token names a lost write, and otherwise `None`.
-pub(super) async fn report_lost_write(api: &Api, request_token: &RequestToken) -> Option<Response> {
+pub(super) async fn report_lost_write(
+    replica: &Replica,
+    request_token: &RequestToken,
+) -> Option<Response> {
     let token = request_token.decode_token(false).ok()?;
-    let check = api.replica.session_losses().start_loss_check(&token)?;
+    let check = replica.session_losses().start_loss_check(&token)?;
     let wait_for_members = async {
         loop {
             sleep(POLL_INTERVAL).await;
-            if let Poll::Ready(loss) = api.replica.session_losses().poll_loss_check(check, &token) {
+            if let Poll::Ready(loss) = replica.session_losses().poll_loss_check(check, &token) {
                 return loss;
             }
         }

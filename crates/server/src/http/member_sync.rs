@@ -4,6 +4,7 @@
 //! complete result therefore asks each member for its watermark.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -12,10 +13,12 @@ use recallstore_api::Watermark;
 use recallstore_model::{
     ErrorCode, ReplicaName, StoreError, Timestamp, TimestampedKey, VersionVector,
 };
-use recallstore_replica::{PreparedWrite, RequiredWrites, WriteOptions};
+use recallstore_replica::{PreparedWrite, Replica, RequiredWrites, WriteOptions};
 use tokio::time::{Instant, timeout_at};
 
-use super::{Api, ApiResult};
+use super::ApiResult;
+use crate::admission::pools::Pools;
+use crate::host::ProcessHost;
 use crate::peer::rpc::PeerRequest;
 
 /// The time after which the link to a silent peer is closed.
@@ -31,14 +34,21 @@ pub(super) struct MemberSync {
     finished_at: Instant,
 }
 
-#[derive(Default)]
-pub(super) struct MemberSyncCache {
+/// Invariant: a member counts as covered only once the watermark has reached the one it reported.
+pub(super) struct MemberSyncer {
     latest: Mutex<Option<MemberSync>>,
     /// The waits of the writes that got `invalid_timestamp`, by the time that the error suggested.
     refused: Mutex<BTreeMap<Timestamp, MemberSync>>,
+    replica: Arc<Replica>,
+    host: Arc<ProcessHost>,
+    pools: &'static Pools,
 }
 
-impl MemberSyncCache {
+impl MemberSyncer {
+    pub fn new(replica: Arc<Replica>, host: Arc<ProcessHost>, pools: &'static Pools) -> Self {
+        Self { latest: Mutex::default(), refused: Mutex::default(), replica, host, pools }
+    }
+
     /// Returns the result of a wait that has ended within `SYNC_LIFETIME`.
     pub fn find_recent(&self) -> Option<MemberSync> {
         self.latest.lock().clone().filter(MemberSync::is_recent)
@@ -60,6 +70,59 @@ impl MemberSyncCache {
     pub fn take_for_retry(&self, options: &WriteOptions) -> Option<MemberSync> {
         let time_in_key = TimestampedKey::parse(options.idempotency_key.as_deref()?).ok()?;
         self.refused.lock().remove(&time_in_key.or(options.key_time)?).filter(MemberSync::is_recent)
+    }
+
+    pub async fn sync_with_members(&self) -> ApiResult<MemberSync> {
+        self.replica.check_ready()?;
+        let deadline = Instant::now() + SYNC_TIMEOUT;
+        let find_uncovered = async |name| {
+            let is_covered = self.wait_for_member(name, deadline).await;
+            (!is_covered).then_some(name)
+        };
+        let names = self.replica.get_status().peers.into_iter().map(|peer| peer.name);
+        let results = join_all(names.map(find_uncovered)).await;
+        let uncovered_members = results.into_iter().flatten().collect();
+        let sync = MemberSync { uncovered_members, finished_at: Instant::now() };
+        *self.latest.lock() = Some(sync.clone());
+        Ok(sync)
+    }
+
+    /// Waits for the writes that `write` requires, unless `sync` has done so, and refuses it
+    /// without them. The commit plans it again if the wait brings one that it depends on.
+    pub async fn fetch_required_writes(
+        &self,
+        write: &PreparedWrite,
+        sync: &mut Option<MemberSync>,
+    ) -> ApiResult<()> {
+        if write.get_required_writes() == RequiredWrites::None {
+            return Ok(());
+        }
+        let sync = match sync {
+            Some(sync) => sync,
+            None => sync.insert(Box::pin(self.sync_with_members()).await?),
+        };
+        sync.check_writes(write.get_required_writes())
+    }
+
+    /// Returns whether the watermark has reached that of member `name` before `deadline`.
+    async fn wait_for_member(&self, name: ReplicaName, deadline: Instant) -> bool {
+        let request = PeerRequest::GetWatermark;
+        let call = self.host.call_peer::<Watermark>(&self.replica, name, &request);
+        let Ok(Ok(target)) = timeout_at(deadline, call).await else { return false };
+        let held = self.replica.get_status().watermark;
+        let (waiters, max_count) = (&self.host.token_waiters, self.pools.max_token_waiter_count);
+        let missing = VersionVector::from(&target)
+            .iter()
+            .map(|(origin, last)| (origin.incarnation, last))
+            .filter(|&(origin, last)| !held.contains(origin, last))
+            .collect::<Vec<_>>();
+        missing.iter().for_each(|entry| self.replica.peer_path().expedite_entry(*entry));
+        for entry in missing {
+            if !waiters.wait_for_entry(entry, max_count, deadline).await {
+                return false;
+            }
+        }
+        true
     }
 }
 
@@ -94,60 +157,5 @@ impl MemberSync {
             _ => return Ok(()),
         };
         Err(StoreError::new(ErrorCode::NoPeer, message))
-    }
-}
-
-impl Api {
-    pub(super) async fn sync_with_members(&self) -> ApiResult<MemberSync> {
-        self.replica.check_ready()?;
-        let deadline = Instant::now() + SYNC_TIMEOUT;
-        let find_uncovered = async |name| {
-            let is_covered = self.wait_for_member(name, deadline).await;
-            (!is_covered).then_some(name)
-        };
-        let names = self.replica.get_status().peers.into_iter().map(|peer| peer.name);
-        let results = join_all(names.map(find_uncovered)).await;
-        let uncovered_members = results.into_iter().flatten().collect();
-        let sync = MemberSync { uncovered_members, finished_at: Instant::now() };
-        *self.member_sync_cache.latest.lock() = Some(sync.clone());
-        Ok(sync)
-    }
-
-    /// Waits for the writes that `write` requires, unless `sync` has done so, and refuses it
-    /// without them. The commit plans it again if the wait brings one that it depends on.
-    pub(super) async fn fetch_required_writes(
-        &self,
-        write: &PreparedWrite,
-        sync: &mut Option<MemberSync>,
-    ) -> ApiResult<()> {
-        if write.get_required_writes() == RequiredWrites::None {
-            return Ok(());
-        }
-        let sync = match sync {
-            Some(sync) => sync,
-            None => sync.insert(Box::pin(self.sync_with_members()).await?),
-        };
-        sync.check_writes(write.get_required_writes())
-    }
-
-    /// Returns whether the watermark has reached that of member `name` before `deadline`.
-    async fn wait_for_member(&self, name: ReplicaName, deadline: Instant) -> bool {
-        let request = PeerRequest::GetWatermark;
-        let call = self.host.call_peer::<Watermark>(&self.replica, name, &request);
-        let Ok(Ok(target)) = timeout_at(deadline, call).await else { return false };
-        let held = self.replica.get_status().watermark;
-        let (waiters, max_count) = (&self.host.token_waiters, self.pools.max_token_waiter_count);
-        let missing = VersionVector::from(&target)
-            .iter()
-            .map(|(origin, last)| (origin.incarnation, last))
-            .filter(|&(origin, last)| !held.contains(origin, last))
-            .collect::<Vec<_>>();
-        missing.iter().for_each(|entry| self.replica.peer_path().expedite_entry(*entry));
-        for entry in missing {
-            if !waiters.wait_for_entry(entry, max_count, deadline).await {
-                return false;
-            }
-        }
-        true
     }
 }

@@ -11,8 +11,8 @@ use recallstore_model::ErrorCode;
 use recallstore_replica::{Operation as BatchOperation, WriteAction};
 use tracing::Level;
 
-use super::Response;
 use super::request_id::{RequestId, select_request_id};
+use super::response::Response;
 use super::route::{ReadRoute, Route, WriteRoute};
 use crate::activity::{CpuMeter, RequestProfile};
 use crate::metrics::{ERROR_CODES, Operation, Outcome, RequestMetrics};

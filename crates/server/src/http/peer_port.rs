@@ -2,20 +2,14 @@
 
 use std::time::Duration;
 
-use recallstore_model::{ErrorCode, StoreError};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
-use super::body::RequestBody;
+use super::Api;
 use super::framed::serve_frames;
-use super::handlers::activity;
-use super::response::{build_response, render_small_json};
-use super::{Api, ApiResult};
 use crate::peer::PeerStream;
 use crate::runtime::connection_table::ConnectionTable;
 use crate::runtime::event_loops::EventLoops;
-use crate::sharding::gossip;
-use crate::sharding::transport::{PEER_PATH_PREFIX, ShardPeer};
 
 const INTRODUCTION_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -32,32 +26,13 @@ pub(crate) async fn serve_peers(
     while let Some(mut stream) = streams.recv().await {
         let (slot, shutdown) = (connections.acquire_slot().await, shutdown.subscribe());
         loops.spawn_task(async move {
-            let exchange = api.router.transport.handshaker.exchange_introductions(&mut stream);
+            let exchange =
+                api.forwarder.router.transport.handshaker.exchange_introductions(&mut stream);
             // The dialer runs the same checks, and logs their failure.
             let result = slot.run_until_evicted(timeout(INTRODUCTION_TIMEOUT, exchange)).await;
             if let Some(Ok(Ok(peer))) = result {
                 serve_frames(api, loops, stream, slot, Some(peer), shutdown).await;
             }
         });
-    }
-}
-
-impl Api {
-    /// Answers `POST /peer/NAME`, which needs no API key.
-    pub(super) async fn handle_peer_call(
-        &'static self,
-        name: &str,
-        peer: ShardPeer,
-        body: &mut RequestBody,
-    ) -> ApiResult {
-        if name == activity::CALL_NAME {
-            return Ok(render_small_json(&self.get_activity()));
-        }
-        if name == gossip::CALL_NAME {
-            let response = self.gossip.handle_call(peer, &body.receive_bytes().await?).await?;
-            return Ok(build_response(response));
-        }
-        let message = format!("{} has called the unknown path {PEER_PATH_PREFIX}{name}", peer.name);
-        Err(StoreError::new(ErrorCode::NotFound, message))
     }
 }

@@ -11,7 +11,8 @@ use recallstore_replica::{RequestError, RequestResult};
 use recallstore_storage::{RetryCause, charge_memory};
 use serde::Serialize;
 
-use super::execution::MAX_INLINE_BYTES;
+/// JSON of this size takes well under a millisecond to parse or render.
+pub(super) const MAX_INLINE_BYTES: usize = 128 << 10;
 
 pub(crate) enum Content {
     Complete(Bytes),

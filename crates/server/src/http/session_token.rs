@@ -8,11 +8,12 @@ use recallstore_model::limits::{MAX_TOKEN_BYTES, check_range};
 use recallstore_model::{ErrorCode, SentToken, ShardId, StoreError, Token, UnresolvedPut};
 use recallstore_replica::ReadContext;
 
-use super::{Api, ApiResult};
+use super::ApiResult;
+use super::request_runtime::RequestRuntime;
 
 /// The token of one request, from its headers and its body.
 pub(super) struct RequestToken {
-    api: &'static Api,
+    runtime: &'static RequestRuntime,
     sent: SentToken,
     /// The served shard when the request arrived.
     shard_id: ShardId,
@@ -20,11 +21,11 @@ pub(super) struct RequestToken {
 }
 
 impl RequestToken {
-    pub fn new(api: &'static Api, headers: &Headers) -> Self {
-        let mut sent = SentToken::new(api.replica.config().restored_at);
+    pub fn new(runtime: &'static RequestRuntime, headers: &Headers) -> Self {
+        let mut sent = SentToken::new(runtime.replica.config().restored_at);
         headers.get_text(Header::Token).inspect(|parts| sent.add_parts(parts));
-        let shard_id = api.replica.get_served_shard_id();
-        Self { api, sent, shard_id, answering_shard_id: OnceLock::new() }
+        let shard_id = runtime.replica.get_served_shard_id();
+        Self { runtime, sent, shard_id, answering_shard_id: OnceLock::new() }
     }
 
     /// Returns the served shard of the snapshot that answered, if the response has a token. A split
@@ -49,7 +50,7 @@ impl RequestToken {
     /// `must_see_writes` is refused, and any other returns that part unchanged.
     pub fn decode_token(&self, must_see_writes: bool) -> ApiResult<Token> {
         let accept_descendant = |part: &Token| match self
-            .api
+            .runtime
             .replica
             .find_missing_entry(part.writes())
             .is_none()
@@ -60,7 +61,7 @@ impl RequestToken {
             )),
             holds_writes => Ok(holds_writes),
         };
-        self.sent.decode_token(self.shard_id, &self.api.token_key, accept_descendant)
+        self.sent.decode_token(self.shard_id, &self.runtime.token_key, accept_descendant)
     }
 
     /// Returns the puts with an unknown outcome that have not expired by the time of `token`.
@@ -71,17 +72,17 @@ impl RequestToken {
     /// Returns the token of the response, given the session's new state in this shard.
     pub fn encode_response(&self, token: &Token) -> String {
         self.answering_shard_id.get_or_init(|| token.shard_id);
-        self.sent.encode_response(token, self.shard_id, &self.api.token_key)
+        self.sent.encode_response(token, self.shard_id, &self.runtime.token_key)
     }
 
     /// Returns the token for a request that got `invalid_token`. It covers the valid parts.
     pub fn encode_valid_parts(&self) -> String {
-        self.sent.encode_valid_parts(self.shard_id, &self.api.token_key)
+        self.sent.encode_valid_parts(self.shard_id, &self.runtime.token_key)
     }
 
     pub fn build_read_fields(&self, context: &ReadContext, full_watermark: bool) -> ReadFields {
         ReadFields {
-            replica: self.api.replica.config().origin.replica,
+            replica: self.runtime.replica.config().origin.replica,
             token: self.encode_response(&context.token),
             watermark: if full_watermark {
                 context.watermark.iter().collect()

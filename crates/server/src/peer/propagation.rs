@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use recallstore_model::{Incarnation, ReplicaName, Sequence};
-use recallstore_replica::Replica;
+use recallstore_replica::{Receipt, Replica};
 use tokio::time::{Instant, sleep};
 
 /// How long an acknowledged change waits for the remaining connected peers and shards. It is below
@@ -26,4 +26,11 @@ pub(crate) async fn wait_for_peers(
         }
         sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Waits until all replicas hold the entry of `receipt`, and returns those that still lack it.
+/// Whoever uses a key or a member has no token of the session that changed it.
+pub(crate) async fn wait_for_receipt(replica: &Replica, receipt: &Receipt) -> Vec<ReplicaName> {
+    let entry = (receipt.origin.incarnation, receipt.sequence);
+    wait_for_peers(replica, &[entry], Instant::now() + PROPAGATION_TIMEOUT).await
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use recallstore_model::ReplicaName;
-use recallstore_replica::{Call, Channel, Host, Link, Message, Replica};
+use recallstore_replica::{Call, Channel, Host, Link, Message, Replica, VersionBound};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
@@ -17,12 +17,17 @@ use tokio::time::timeout;
 
 use crate::cluster_audit::SliceRequest;
 use crate::host::ProcessHost;
-use crate::http::LockQuery;
 
 const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The error describes why the member gave no result.
 pub(crate) type CallResult<T> = Result<T, String>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LockQuery {
+    pub ticket_number: u64,
+    pub bounds: Vec<VersionBound>,
+}
 
 /// Encoded as JSON, so that members of different versions ignore each other's new fields.
 #[derive(Serialize, Deserialize)]

@@ -15,15 +15,15 @@ use serde_json::value::RawValue;
 use tokio::sync::oneshot;
 
 use self::replica_call::ReplicaCall;
+use super::ApiResult;
+use super::request_runtime::RequestRuntime;
+use super::response::MAX_INLINE_BYTES;
 use super::session_token::RequestToken;
-use super::{Api, ApiResult};
 use crate::activity::{Phase, RequestProfile};
 use crate::admission::fair_semaphore::FairPermit;
 use crate::admission::request_memory::Reservation;
 use crate::admission::tenant::Tenant;
 
-/// JSON of this size takes well under a millisecond to parse or render.
-pub(super) const MAX_INLINE_BYTES: usize = 128 << 10;
 /// A decoded filter takes up to this multiple of the size of its JSON.
 const FILTER_EXPANSION: usize = 25;
 /// Writes up to this size cannot fill a commit queue, even with one from every connection.
@@ -75,7 +75,7 @@ pub(super) struct RequestExecutor {
     pub max_call_bytes: usize,
     pub token: RequestToken,
     pub profile: RequestProfile,
-    api: &'static Api,
+    runtime: &'static RequestRuntime,
     tenant: Tenant,
     /// Covers all that the request has received, decoded and read so far.
     memory: Reservation,
@@ -84,16 +84,16 @@ pub(super) struct RequestExecutor {
 }
 
 impl RequestExecutor {
-    pub fn new(api: &'static Api, tenant: Tenant, headers: &Headers) -> Self {
-        let memory = Reservation::new(&api.pools.memory);
+    pub fn new(runtime: &'static RequestRuntime, tenant: Tenant, headers: &Headers) -> Self {
+        let memory = Reservation::new(&runtime.pools.memory);
         Self {
             is_displaced: false,
             peer_name: None,
             key: None,
             max_call_bytes: usize::MAX,
-            token: RequestToken::new(api, headers),
-            profile: RequestProfile::start(&api.activity),
-            api,
+            token: RequestToken::new(runtime, headers),
+            profile: RequestProfile::start(&runtime.activity),
+            runtime,
             tenant,
             memory,
             has_submitted_write: false,
@@ -232,7 +232,7 @@ impl RequestExecutor {
             drop((queue_permit, guard));
             _ = sender.send((result, memory));
         };
-        self.api.replica.submit_write(write, Box::new(send_result));
+        self.runtime.replica.submit_write(write, Box::new(send_result));
         let result;
         (result, self.memory) = receiver.await.map_err(|_| {
             StoreError::new(ErrorCode::ReplicationTimeout, "the result of the write was lost")
@@ -241,8 +241,8 @@ impl RequestExecutor {
     }
 
     async fn acquire_commit_queue(&self, byte_count: usize) -> ApiResult<FairPermit> {
-        let pools = &self.api.pools;
-        let is_small = byte_count <= self.api.replica.config().settings.small_write_bytes;
+        let pools = &self.runtime.pools;
+        let is_small = byte_count <= self.runtime.replica.config().settings.small_write_bytes;
         let queue = if is_small { &pools.small_writes } else { &pools.large_writes };
         // A write that exceeds a tenant's share takes all of that share.
         queue.acquire(self.tenant, byte_count.min(queue.capacity() / 2)).await
@@ -278,7 +278,7 @@ impl RequestExecutor {
         workload: Workload,
         job: impl FnOnce(&Arc<Mutex<Reservation>>) -> T + Send + 'static,
     ) -> ApiResult<T> {
-        let pools = &self.api.pools;
+        let pools = &self.runtime.pools;
         let pool = match workload {
             Workload::WideScan => &pools.scan_threads,
             Workload::Audit => &pools.audit_thread,

@@ -133,7 +133,7 @@ impl<'a> ReplicaCall<'a> {
     #[cfg(target_os = "linux")]
     async fn perform_deferred_reads(&mut self) -> ApiResult<bool> {
         self.executor.profile.enter_phase(Phase::DiskRead);
-        let (disk, RequestExecutor { api, memory, tenant, is_displaced, .. }) =
+        let (disk, RequestExecutor { runtime, memory, tenant, is_displaced, .. }) =
             (&mut self.disk, &mut *self.executor);
         // The cache keeps all index blocks, but only the entries that are worth their memory.
         disk.completed.retain(|read| read.cause() != recallstore_storage::ReadCause::IndexBlocks);
@@ -147,9 +147,11 @@ impl<'a> ReplicaCall<'a> {
         disk.round_count += 1;
         // A write makes few reads, and a repeat must get its receipt under overload.
         if disk.permit.is_none() && self.workload != Workload::KeyedWrite {
-            disk.permit = Some(api.pools.disk_reads.acquire_permit(*tenant, *is_displaced).await?);
+            disk.permit =
+                Some(runtime.pools.disk_reads.acquire_permit(*tenant, *is_displaced).await?);
         }
-        let reads = api.pools.disk_reads.perform_reads(std::mem::take(&mut disk.deferred)).await;
+        let reads =
+            runtime.pools.disk_reads.perform_reads(std::mem::take(&mut disk.deferred)).await;
         Ok(reads.map(|reads| disk.completed.extend(reads)).is_some())
     }
 
@@ -174,11 +176,11 @@ impl<'a> ReplicaCall<'a> {
     async fn wait_for_entry(&mut self, entry: (Incarnation, Sequence)) -> bool {
         self.executor.profile.enter_phase(Phase::TokenWait);
         (self.disk.completed, self.disk.permit) = (Vec::new(), None);
-        let (api, now) = (self.executor.api, Instant::now());
+        let (runtime, now) = (self.executor.runtime, Instant::now());
         let deadline = *self.token_deadline.get_or_insert(now + TOKEN_TIMEOUT);
-        api.replica.peer_path().expedite_entry(entry);
-        let max_waiter_count = api.pools.max_token_waiter_count;
+        runtime.replica.peer_path().expedite_entry(entry);
+        let max_waiter_count = runtime.pools.max_token_waiter_count;
         now < deadline
-            && api.host.token_waiters.wait_for_entry(entry, max_waiter_count, deadline).await
+            && runtime.host.token_waiters.wait_for_entry(entry, max_waiter_count, deadline).await
     }
 }

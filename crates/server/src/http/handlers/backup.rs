@@ -1,19 +1,20 @@
 //! The routes under `/v1/backups`, through which a client copies the log of one snapshot.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use recallstore_api::headers::Header;
 use recallstore_api::{BackupSource, OkResponse, OpenBackupRequest, OpenBackupResponse};
 use recallstore_model::{BACKUP_FORMAT_VERSION, ErrorCode, StoreError, VersionVector};
-use recallstore_replica::{PinnedLog, StoredPage};
+use recallstore_replica::{PinnedLog, Replica, StoredPage};
 use tokio::time::{Instant, sleep_until};
 
+use crate::http::ApiResult;
 use crate::http::body::RequestBody;
 use crate::http::response::{build_response, render_small_json};
 use crate::http::route::BackupRoute;
-use crate::http::{Api, ApiResult};
 use crate::random::generate_random_bytes;
 
 /// An open backup keeps the disk space of replaced segments, so an abandoned one must end.
@@ -21,7 +22,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_OPEN_COUNT: usize = 8;
 
 #[derive(Default)]
-pub(in crate::http) struct OpenBackups(Mutex<HashMap<u32, OpenBackup>>);
+struct OpenBackups(Mutex<HashMap<u32, OpenBackup>>);
 
 struct OpenBackup {
     generation: u64,
@@ -77,8 +78,18 @@ impl OpenBackups {
     }
 }
 
-impl Api {
-    pub(in crate::http) async fn handle_backup(
+/// Invariant: it serves no page of a log that was pinned before an erasure.
+pub(in crate::http) struct BackupHandler {
+    backups: OpenBackups,
+    replica: Arc<Replica>,
+}
+
+impl BackupHandler {
+    pub fn new(replica: Arc<Replica>) -> Self {
+        Self { backups: OpenBackups::default(), replica }
+    }
+
+    pub async fn handle_backup(
         &'static self,
         route: BackupRoute,
         body: &mut RequestBody,

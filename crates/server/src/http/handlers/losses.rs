@@ -2,23 +2,28 @@
 
 use recallstore_api::{AcceptLossesRequest, LossDescription, LossesResponse, OkResponse};
 use recallstore_model::{ErrorCode, LossId, SYSTEM_ASSISTANT, StoreError};
-use recallstore_replica::LossReport;
+use recallstore_replica::{LossReport, Replica};
 
+use crate::http::ApiResult;
 use crate::http::body::RequestBody;
 use crate::http::execution::Workload;
 use crate::http::response::render_small_json;
-use crate::http::{Api, ApiResult};
+use crate::peer::propagation::wait_for_receipt;
 
-pub(in crate::http) async fn list_losses(api: &'static Api, body: &mut RequestBody) -> ApiResult {
-    let reports = body
-        .executor
-        .call_replica(Workload::Blocking, |_| api.replica.losses().list_losses())
-        .await?;
+pub(in crate::http) async fn list_losses(
+    replica: &'static Replica,
+    body: &mut RequestBody,
+) -> ApiResult {
+    let reports =
+        body.executor.call_replica(Workload::Blocking, |_| replica.losses().list_losses()).await?;
     let losses = reports.into_iter().map(describe_loss).collect();
     Ok(render_small_json(&LossesResponse { losses }))
 }
 
-pub(in crate::http) async fn accept_losses(api: &'static Api, body: &mut RequestBody) -> ApiResult {
+pub(in crate::http) async fn accept_losses(
+    replica: &'static Replica,
+    body: &mut RequestBody,
+) -> ApiResult {
     let request: AcceptLossesRequest = body.parse_json().await?;
     let parse_id = |id: &String| {
         let build_error =
@@ -26,11 +31,11 @@ pub(in crate::http) async fn accept_losses(api: &'static Api, body: &mut Request
         LossId::parse(id).ok_or_else(build_error)
     };
     let ids = request.ids.iter().map(parse_id).collect::<ApiResult<Vec<_>>>()?;
-    let prepare_write = move |mode| api.replica.losses().prepare_loss_acceptance(&ids, mode);
+    let prepare_write = move |mode| replica.losses().prepare_loss_acceptance(&ids, mode);
     let write = body.executor.call_replica(Workload::Blocking, prepare_write).await?;
     let response = body.executor.commit_write(write).await?;
     // The operator's next request may reach another member.
-    api.wait_for_peers(&response.receipts[0]).await;
+    wait_for_receipt(replica, &response.receipts[0]).await;
     Ok(render_small_json(&OkResponse { ok: true }))
 }
 

@@ -4,24 +4,25 @@ use recallstore_api::{
     ErrorResponse, ShardDescription, ShardsResponse, SplitRequest, SplitResponse,
 };
 use recallstore_model::{ErrorCode, ShardId, ShardRecord, SplitPhase, StoreError};
-use recallstore_replica::SplitProposal;
+use recallstore_replica::{Replica, SplitProposal};
 
+use crate::http::ApiResult;
 use crate::http::authentication::Caller;
 use crate::http::body::RequestBody;
-use crate::http::response::{render_error_response, render_small_json};
+use crate::http::response::{Response, render_error_response, render_small_json};
 use crate::http::route::check_target;
-use crate::http::{Api, ApiResult, Response};
+use crate::sharding::ShardDirectory;
 
-pub(in crate::http) fn render_shards(api: &Api, caller: &Caller) -> Response {
-    let view = api.shards.load_view();
+pub(in crate::http) fn render_shards(directory: &ShardDirectory, caller: &Caller) -> Response {
+    let view = directory.load_view();
     let visible = view.map.find_by_scope(caller.scope());
     let shards = visible.iter().map(|record| describe_shard(record, visible)).collect();
-    render_small_json(&ShardsResponse { shard_id: api.shards.own_shard_id(), shards })
+    render_small_json(&ShardsResponse { shard_id: directory.own_shard_id(), shards })
 }
 
 /// Logs a proposal for the split of `parent_id`, unless a plan is in force. Returns that plan.
 pub(in crate::http) async fn split_shard(
-    api: &'static Api,
+    replica: &'static Replica,
     parent_id: ShardId,
     body: &mut RequestBody,
 ) -> ApiResult {
@@ -33,14 +34,14 @@ pub(in crate::http) async fn split_shard(
         upper_members,
         allows_single_member_regions: allow_single_member_regions,
     };
-    let prepare_split = move || api.replica.members().prepare_split(parent_id, &request);
+    let prepare_split = move || replica.members().prepare_split(parent_id, &request);
     let SplitProposal { plan, write } = body.executor.run_job(prepare_split).await??;
     if let Some(write) = write.filter(|_| !dry_run) {
         body.executor.commit_write(write).await?;
     }
     // The phase is read first, because only a proposed plan can still be replaced.
-    let phase = api.replica.get_split_phase(parent_id).unwrap_or(SplitPhase::Proposed);
-    let state = api.replica.load_shard_state();
+    let phase = replica.get_split_phase(parent_id).unwrap_or(SplitPhase::Proposed);
+    let state = replica.load_shard_state();
     let plan = state.find_plan(parent_id).unwrap_or(&plan);
     let (boundary, child_ids) = (plan.boundary.clone(), plan.to_children().map(|child| child.id));
     Ok(render_small_json(&SplitResponse { parent_id, boundary, child_ids, phase }))
@@ -48,11 +49,11 @@ pub(in crate::http) async fn split_shard(
 
 /// Renders `wrong_shard` with those of `owners` that the caller may see.
 pub(in crate::http) fn render_wrong_shard(
-    api: &Api,
+    directory: &ShardDirectory,
     caller: &Caller,
     owners: &[&ShardRecord],
 ) -> Response {
-    let view = api.shards.load_view();
+    let view = directory.load_view();
     let visible = view.map.find_by_scope(caller.scope());
     let owners = owners.iter().filter(|owner| owner.range.overlaps_scope(caller.scope()));
     let message = format!(

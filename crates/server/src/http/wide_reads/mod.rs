@@ -13,12 +13,13 @@ use recallstore_replica::{Scope, check_scope};
 use serde::Deserialize;
 
 use self::subrequests::Subrequests;
+use super::ApiResult;
 use super::authorization::Access;
 use super::forwarding::RoutedRequest;
 use super::handlers::read::build_scope;
 use super::handlers::shards::render_wrong_shard;
+use super::response::Response;
 use super::route::{Parameters, ReadRoute};
-use super::{ApiResult, Response};
 
 /// The fields of a body that select its assistants.
 #[derive(Deserialize)]
@@ -38,7 +39,7 @@ impl RoutedRequest<'_, '_> {
             return self.check_range(range);
         }
         let scope = self.parse_scope(route, parameters).await?;
-        let view = self.api.shards.load_view();
+        let view = self.forwarder.shards.load_view();
         let owners = find_owners(&view.map, &scope);
         self.body.executor.set_assistant(scope.get_first_name());
         match owners[..] {
@@ -66,8 +67,9 @@ impl RoutedRequest<'_, '_> {
             }
         };
         let result = result.or_else(|failure| subrequests.render_failure(failure));
-        let time =
-            subrequests.latest_time.max(self.api.replica.clocks().get_time().map(|time| time.0));
+        let time = subrequests
+            .latest_time
+            .max(self.forwarder.replica.clocks().get_time().map(|time| time.0));
         self.body.peeked = body;
         let mut response = result?;
         if let Some(time) = time {
@@ -84,10 +86,10 @@ impl RoutedRequest<'_, '_> {
             let message = "range_start and range_end need a key for all assistants";
             return Err(StoreError::new(ErrorCode::Forbidden, message));
         }
-        let view = self.api.shards.load_view();
+        let view = self.forwarder.shards.load_view();
         let owners = Vec::from_iter(view.map.find_by_range(range));
         let is_served = view.own_record().range.contains_range(range);
-        Ok((!is_served).then(|| render_wrong_shard(self.api, self.caller, &owners)))
+        Ok((!is_served).then(|| render_wrong_shard(&self.forwarder.shards, self.caller, &owners)))
     }
 
     /// Returns the assistants of the request, which its caller may read. The body stays unread.

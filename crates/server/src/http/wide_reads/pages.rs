@@ -13,10 +13,9 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 
 use super::subrequests::{Failure, SentSubrequest, Subrequest, Subrequests};
-use crate::http::Response;
 use crate::http::cursor::CursorKind;
 use crate::http::execution::build_search_size_error;
-use crate::http::response::{render_json, render_small_json};
+use crate::http::response::{Response, render_json, render_small_json};
 use crate::http::route::Parameters;
 use crate::sharding::merge::{ItemOrder, MergedPage, SortKey};
 use crate::sharding::router::RemoteResponse;
@@ -37,7 +36,7 @@ pub(super) async fn search_memories(
 ) -> Result<Response, Failure> {
     let mut body: SearchRequest = shards.request.body.parse_json().await?;
     shards.add_body_token(body.token.take())?;
-    let max_bytes = shards.request.api.pools.max_search_bytes;
+    let max_bytes = shards.request.forwarder.max_search_bytes;
     let k = body.k.unwrap_or(DEFAULT_K);
     let page = MergedPage::new(ItemOrder::Score, k, max_bytes);
     let page = merge_all_shards(shards, page, Subrequest::from_body(&body)).await?;

@@ -6,12 +6,12 @@ use recallstore_model::ShardId;
 use recallstore_replica::ConflictCursor;
 
 use super::subrequests::{Failure, Subrequest, Subrequests};
+use crate::http::ApiResult;
 use crate::http::cursor::CursorKind;
 use crate::http::forwarding::{build_incomplete_error, stream_remote_body};
 use crate::http::handlers::export::build_export_response;
-use crate::http::response::{Content, render_json};
+use crate::http::response::{Content, Response, render_json};
 use crate::http::route::Parameters;
-use crate::http::{ApiResult, Response};
 use crate::sharding::router::RemoteContent;
 
 /// Returns the page of the first shard that has a memory from the cursor on.

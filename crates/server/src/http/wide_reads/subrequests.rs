@@ -132,7 +132,8 @@ impl<'s, 'a, 'm> Subrequests<'s, 'a, 'm> {
         subrequest: &Subrequest,
     ) -> impl Future<Output = Result<(SentSubrequest, RemoteResponse), Failure>> + use<'s> {
         let token = self.read.token.select_for_shard(shard.id);
-        let (api, request) = (self.request.api, self.build_request(shard, subrequest, &token));
+        let (forwarder, request) =
+            (self.request.forwarder, self.build_request(shard, subrequest, &token));
         let routing_name = match self.scope {
             Scope::Named(names) => {
                 names.iter().find(|name| shard.range.contains(name)).map_or("", |name| name)
@@ -141,7 +142,7 @@ impl<'s, 'a, 'm> Subrequests<'s, 'a, 'm> {
         };
         async move {
             let hash = hash_assistant(routing_name);
-            let response = api.router.send_to_shard(shard, hash, &request?, false).await?;
+            let response = forwarder.router.send_to_shard(shard, hash, &request?, false).await?;
             match response.content {
                 RemoteContent::Complete(body) if !response.head.status.is_success() => {
                     Err(Failure::Refusal {
@@ -212,7 +213,7 @@ impl<'s, 'a, 'm> Subrequests<'s, 'a, 'm> {
         let parts = TokenPart::split_token(executor.token.sent().as_str());
         let placeholders =
             parts.filter(|part| part.is_placeholder() && !self.read.token.has_part(part.shard_id));
-        let replica = self.request.api.replica.config().origin.replica;
+        let replica = self.request.forwarder.replica.config().origin.replica;
         Ok(self.read.build_fields(replica, placeholders.map(|part| part.text)))
     }
 
