@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+/// How long a replica that is out of service waits for a peer that is connecting or reconnecting.
+/// After that it may be cut off, and must take writes.
+pub(crate) const RECONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// Where a write's second copy must be before the write is acknowledged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Durability {

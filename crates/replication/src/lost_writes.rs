@@ -7,13 +7,29 @@ use std::task::Poll;
 
 use recallstore_model::{Incarnation, Sequence, Token, VersionVector};
 
-use crate::Replicator;
-use crate::peer::Peer;
+use crate::membership::Membership;
+use crate::table::ReplicaTable;
 
 /// A request to all members for reports that are later than a token.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LossCheck {
     round: u64,
+}
+
+impl LossCheck {
+    /// `round` must exceed that of every heartbeat which has been sent.
+    pub(crate) fn new(round: u64) -> Self {
+        Self { round }
+    }
+
+    /// Once all members have answered, returns the entries that any of them holds.
+    pub(crate) fn poll_reported_entries(self, table: &ReplicaTable) -> Option<VersionVector> {
+        table.have_all_echoed_round(self.round).then(|| {
+            let mut reported = table.durable().clone();
+            reported.extend(table.iter_peers().flat_map(|peer| peer.durable.iter()));
+            reported
+        })
+    }
 }
 
 /// An acknowledged write that no member holds.
@@ -25,39 +41,19 @@ pub struct LostWrite {
     pub surviving_sequence: Sequence,
 }
 
-impl Replicator {
-    /// Identifies the running processes of all members, if they agree on them and none is salvaging.
-    /// While it has one value, no member holds entries that its reports omit.
-    pub fn find_process_digest(&self) -> Option<u64> {
-        self.find_agreed_digest()
-    }
+/// The latest reports of all members, which must be connected and agree on their processes.
+pub(crate) struct LossDetector<'a> {
+    pub table: &'a ReplicaTable,
+    pub membership: &'a Membership,
+    pub known_member_count: usize,
+}
 
-    pub fn start_report_round(&mut self) -> LossCheck {
-        self.round += 1;
-        self.schedule.record_change();
-        LossCheck { round: self.round }
-    }
-
-    /// Once all members have answered, returns the entries that any of them holds.
-    pub fn poll_reported_entries(&self, check: LossCheck) -> Option<VersionVector> {
-        self.peers.iter().all(|peer| peer.has_echoed_round(check.round)).then(|| {
-            let mut reported = self.durable.clone();
-            reported.extend(self.peers.iter().flat_map(|peer| peer.durable.iter()));
-            reported
-        })
-    }
-
-    /// Returns `None` if each write of `token` may still arrive.
-    pub fn start_loss_check(&mut self, token: &Token) -> Option<LossCheck> {
-        self.find_unreported_write(token)?;
-        Some(self.start_report_round())
-    }
-
-    /// Once all members have answered, removes the lost writes from `token` and returns them.
-    pub fn poll_loss_check(&self, check: LossCheck, token: &mut Token) -> Poll<Vec<LostWrite>> {
+impl LossDetector<'_> {
+    /// Once all members have answered `check`, removes the lost writes from `token` and returns them.
+    pub fn poll_lost_writes(&self, check: LossCheck, token: &mut Token) -> Poll<Vec<LostWrite>> {
         let mut lost_writes = Vec::new();
         while let Some(write) = self.find_unreported_write(token) {
-            if !self.peers.iter().all(|peer| peer.has_echoed_round(check.round)) {
+            if !self.table.have_all_echoed_round(check.round) {
                 return Poll::Pending;
             }
             token.roll_back_write(write.incarnation, write.surviving_sequence);
@@ -66,18 +62,19 @@ impl Replicator {
         Poll::Ready(lost_writes)
     }
 
-    /// Returns a write of `token` that is in no member's latest report, if all are connected.
-    fn find_unreported_write(&self, token: &Token) -> Option<LostWrite> {
-        self.find_agreed_digest()?;
+    /// Returns a write of `token` that is in no member's latest report.
+    pub fn find_unreported_write(&self, token: &Token) -> Option<LostWrite> {
         // After their disks were restored, all known members can have forgotten an added one.
-        let knows_all_members = self.count_known_members() >= token.known_member_count;
-        let running = self.peers.iter().filter_map(Peer::current_origin).chain([self.origin]);
+        let knows_all_members = self.known_member_count >= token.known_member_count;
         token.writes().iter().find_map(|&(incarnation, sequence)| {
-            let reported = self.peers.iter().map(|peer| peer.durable.get(incarnation));
-            let surviving_sequence = reported.fold(self.durable.get(incarnation), Ord::max);
+            let reported = self.table.iter_durable_vectors().map(|vector| vector.get(incarnation));
+            let surviving_sequence = reported.max()?;
             let is_lost = surviving_sequence < sequence
-                && running.clone().all(|origin| origin.incarnation != incarnation)
-                && (knows_all_members || self.was_removed_with_force(incarnation));
+                && self
+                    .table
+                    .iter_running_origins()
+                    .all(|origin| origin.incarnation != incarnation)
+                && (knows_all_members || self.membership.was_removed_with_force(incarnation));
             is_lost.then_some(LostWrite { incarnation, sequence, surviving_sequence })
         })
     }

@@ -3,15 +3,23 @@
 
 use recallstore_model::{Timestamp, VersionVector};
 
-use crate::{LossCheck, Replicator};
+use crate::lost_writes::LossCheck;
+use crate::table::{ReplicaTable, holds_all};
+
+/// The members' processes and this replica's links. While it is unchanged, no other disk can supply
+/// an entry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct LinkEpoch {
+    pub process_digest: u64,
+    /// The number of links that this process has opened.
+    pub link_count: u64,
+}
 
 /// One request for the durable vectors of all members.
 ///
-/// Invariant: its result counts only if the members' processes and this replica's links are those of
-/// its start, so that no other disk can have supplied an entry meanwhile.
+/// Invariant: its result counts only within the `LinkEpoch` of its start.
 pub struct ReportRound {
-    process_digest: u64,
-    link_count: u64,
+    epoch: LinkEpoch,
     check: LossCheck,
     complete_before: Timestamp,
     reported: Option<VersionVector>,
@@ -26,18 +34,16 @@ pub enum RoundStatus<'a> {
 }
 
 impl ReportRound {
-    /// Returns `None` unless all members are connected and agree on their processes.
-    pub fn start(replicator: &mut Replicator) -> Option<Self> {
-        let process_digest = replicator.find_process_digest()?;
-        let reports = replicator.peers.iter().filter_map(|peer| peer.report());
-        let commit_times = reports.map(|report| report.clean.commit_time);
-        Some(Self {
-            process_digest,
-            link_count: replicator.clean.link_count,
-            complete_before: commit_times.fold(replicator.clean.commit_time, Ord::min),
-            check: replicator.start_report_round(),
-            reported: None,
-        })
+    /// `own_commit_time` is this replica's `CleanReport::commit_time`.
+    pub(crate) fn new(
+        epoch: LinkEpoch,
+        check: LossCheck,
+        own_commit_time: Timestamp,
+        table: &ReplicaTable,
+    ) -> Self {
+        let commit_times = table.iter_reports().map(|report| report.clean.commit_time);
+        let complete_before = commit_times.fold(own_commit_time, Ord::min);
+        Self { epoch, check, complete_before, reported: None }
     }
 
     /// The result includes every write that a member stamped before this version time.
@@ -46,27 +52,27 @@ impl ReportRound {
     }
 
     pub fn process_digest(&self) -> u64 {
-        self.process_digest
+        self.epoch.process_digest
     }
 
-    pub fn is_aborted(&self, replicator: &Replicator) -> bool {
-        replicator.find_process_digest() != Some(self.process_digest)
-            || replicator.clean.link_count != self.link_count
+    /// `epoch` is `None` while the members disagree on their processes.
+    pub(crate) fn is_aborted(&self, epoch: Option<LinkEpoch>) -> bool {
+        epoch != Some(self.epoch)
     }
 
-    pub fn poll_status(&mut self, replicator: &Replicator) -> RoundStatus<'_> {
-        if self.is_aborted(replicator) {
+    pub(crate) fn poll_status(
+        &mut self,
+        epoch: Option<LinkEpoch>,
+        table: &ReplicaTable,
+    ) -> RoundStatus<'_> {
+        if self.is_aborted(epoch) {
             return RoundStatus::Aborted;
         }
         if self.reported.is_none() {
-            self.reported = replicator.poll_reported_entries(self.check);
+            self.reported = self.check.poll_reported_entries(table);
         }
         let is_replicated = |reported: &&VersionVector| {
-            let mut held =
-                replicator.peers.iter().map(|peer| &peer.durable).chain([&replicator.durable]);
-            held.all(|held| {
-                reported.iter().all(|(origin, last)| held.contains(origin.incarnation, last))
-            })
+            table.iter_durable_vectors().all(|held| holds_all(held, reported))
         };
         self.reported
             .as_ref()

@@ -4,12 +4,10 @@
 
 use std::time::Duration;
 
-use crate::stream::receiver::Inbound;
-use crate::{ProtocolSettings, ReplicaState, Replicator};
+use crate::config::ProtocolSettings;
 
 /// The shortest interval between two ticks.
 pub const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);
-
 /// A replica becomes idle after this long without a change.
 const IDLE_DELAY: Duration = Duration::from_secs(1);
 
@@ -18,6 +16,9 @@ pub fn find_next_period(time: Duration, interval: Duration) -> Duration {
     Duration::from_nanos_u128((time.as_nanos() + 1).next_multiple_of(interval.as_nanos()))
 }
 
+/// The times of the ticks and the heartbeats.
+///
+/// Invariant: a replica is idle only if nothing has changed since it was found settled.
 #[derive(Default)]
 pub(crate) struct Schedule {
     last_tick_at: Duration,
@@ -44,56 +45,49 @@ impl Schedule {
     pub fn is_idle(&self) -> bool {
         self.activity == Activity::Idle
     }
-}
 
-impl Replicator {
-    /// Returns the monotonic time at which `handle_tick` is due. Any other call can advance it.
-    pub fn get_next_tick_time(&self) -> Duration {
-        if self.is_view_stale || !self.has_caught_up() || self.is_in_bulk_catch_up {
-            return self.get_earliest_tick_time();
-        }
-        let ProtocolSettings { idle_interval, batch_interval, .. } = self.settings;
-        let interval = if self.schedule.is_idle() { idle_interval } else { batch_interval };
-        find_next_period(self.schedule.last_tick_at, interval)
+    pub fn get_last_tick_time(&self) -> Duration {
+        self.last_tick_at
     }
 
     /// Returns the time before which no caller needs another tick.
     pub fn get_earliest_tick_time(&self) -> Duration {
-        self.schedule.last_tick_at + MIN_TICK_INTERVAL
+        self.last_tick_at + MIN_TICK_INTERVAL
+    }
+
+    /// Returns the time of the next tick of a replica that has nothing urgent to do.
+    pub fn get_periodic_tick_time(&self, settings: &ProtocolSettings) -> Duration {
+        let interval =
+            if self.is_idle() { settings.idle_interval } else { settings.batch_interval };
+        find_next_period(self.last_tick_at, interval)
+    }
+
+    /// Whether nothing has changed for `IDLE_DELAY`, although the replica is not idle yet.
+    pub fn may_become_idle(&self, now: Duration) -> bool {
+        matches!(self.activity, Activity::UnchangedSince(time) if now >= time + IDLE_DELAY)
     }
 
     /// Records a tick at `now`, and returns whether it must send heartbeats. Every tick of an idle
     /// replica does, so that the last heartbeat is never much older than the last tick.
-    pub(crate) fn advance_schedule(&mut self, now: Duration) -> bool {
-        let Schedule { last_heartbeat_at, activity, .. } = self.schedule;
-        self.schedule.activity = match activity {
-            _ if self.is_view_stale || activity == Activity::Changed => {
-                Activity::UnchangedSince(now)
-            }
-            Activity::UnchangedSince(time) if now >= time + IDLE_DELAY && self.is_settled() => {
-                Activity::Idle
-            }
-            unchanged => unchanged,
-        };
-        self.schedule.last_tick_at = now;
-        let is_heartbeat_due = self.is_view_stale
-            || self.schedule.is_idle()
-            || now >= find_next_period(last_heartbeat_at, self.settings.heartbeat_interval);
+    pub fn record_tick(
+        &mut self,
+        is_view_stale: bool,
+        is_settled: bool,
+        heartbeat_interval: Duration,
+        now: Duration,
+    ) -> bool {
+        if is_view_stale || self.activity == Activity::Changed {
+            self.activity = Activity::UnchangedSince(now);
+        } else if is_settled && self.may_become_idle(now) {
+            self.activity = Activity::Idle;
+        }
+        self.last_tick_at = now;
+        let is_heartbeat_due = is_view_stale
+            || self.is_idle()
+            || now >= find_next_period(self.last_heartbeat_at, heartbeat_interval);
         if is_heartbeat_due {
-            self.schedule.last_heartbeat_at = now;
+            self.last_heartbeat_at = now;
         }
         is_heartbeat_due
-    }
-
-    /// Whether this replica serves, holds the same entries as all its connected peers, and chose
-    /// lasting sources at the previous tick.
-    fn is_settled(&self) -> bool {
-        self.get_announced_state() == ReplicaState::Ready
-            && !self.has_temporary_source(self.schedule.last_tick_at)
-            && !self.inbound.values().any(Inbound::has_queued_frames)
-            && self.active_origins.iter().all(|origin| {
-                let own = self.durable.get(origin.incarnation);
-                self.iter_connected_peers().all(|peer| peer.durable.get(origin.incarnation) == own)
-            })
     }
 }

@@ -6,7 +6,7 @@
 //! oldest delete that still has a stored version below it.
 
 use recallstore_model::{LogPosition, SYSTEM_ASSISTANT, Timestamp};
-use recallstore_replication::{ReportRound, RoundStatus};
+use recallstore_replication::{Replicator, ReportRound, RoundStatus};
 use recallstore_storage::{ExecutionMode, Row, RowKey, RowRun, StorageResult};
 
 use super::context::CheckpointContext;
@@ -49,7 +49,7 @@ impl MeasurementPass {
         previous_time: Timestamp,
         settings: &Settings,
     ) -> Option<Self> {
-        let round = context.update_replicator(ReportRound::start)?;
+        let round = context.update_replicator(Replicator::start_replication_round)?;
         let time = round.complete_before() - settings.compute_max_backdating();
         Some(Self { round, stage: Stage::FirstRound, time, previous_time })
     }
@@ -87,10 +87,10 @@ impl MeasurementPass {
         snapshot: &Snapshot,
     ) -> PassStatus {
         let status = context.update_replicator(|replicator| {
-            match (self.round.poll_status(replicator), &self.stage) {
+            match (replicator.poll_replication_round(&mut self.round), &self.stage) {
                 (RoundStatus::Aborted, _) => return PassStatus::Ended,
                 (RoundStatus::Replicated(_), Stage::FirstRound) => {
-                    let Some(round) = ReportRound::start(replicator) else {
+                    let Some(round) = replicator.start_replication_round() else {
                         return PassStatus::Ended;
                     };
                     (self.round, self.stage) = (round, Stage::SecondRound);

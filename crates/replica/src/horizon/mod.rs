@@ -202,10 +202,10 @@ impl Checkpointer {
             };
             let round = match &mut state.cut_round {
                 Some(round) => round,
-                slot => slot.insert(ReportRound::start(replicator)?),
+                slot => slot.insert(replicator.start_replication_round()?),
             };
             let process_digest = round.process_digest();
-            let cut = match round.poll_status(replicator) {
+            let cut = match replicator.poll_replication_round(round) {
                 RoundStatus::Pending => return None,
                 RoundStatus::Aborted => None,
                 RoundStatus::Replicated(cut) => Some(VersionVector::clone(cut)),

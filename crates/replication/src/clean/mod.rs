@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use self::horizon_vote::HorizonVote;
 pub(crate) use self::obsolete::CleanHello;
 use self::obsolete::EntryProbes;
-use crate::peer::Peer;
+use crate::table::peer::Peer;
 use crate::{Replicator, ReportRound};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,8 +146,8 @@ impl Replicator {
     /// Returns the clean time of a copy of the log, which is zero until the log has that checkpoint.
     pub fn get_backup_clean_time(&self) -> Timestamp {
         let clean = self.get_clean_state().clean;
-        let clean =
-            clean.filter(|CleanTime { record, .. }| self.durable.contains(record.0, record.1));
+        let clean = clean
+            .filter(|CleanTime { record, .. }| self.table.durable().contains(record.0, record.1));
         clean.unwrap_or_default().time
     }
 
@@ -164,7 +164,7 @@ impl Replicator {
     pub fn confirm_clean_state(&mut self, state: CleanState) {
         let previous = self.get_clean_state();
         (self.clean.saved, self.clean.max_stored_time) = (state, state.get_time());
-        self.is_view_stale |= self.get_clean_state() != previous;
+        self.effects.invalidate_view_if(self.get_clean_state() != previous);
     }
 
     /// Publishes the clean `time` that a scan has found after `round`, unless that was aborted.
@@ -174,10 +174,10 @@ impl Replicator {
         time: Timestamp,
         previous_time: Timestamp,
     ) {
-        if !round.is_aborted(self) {
+        if !round.is_aborted(self.find_link_epoch()) {
             let process_digest = round.process_digest();
             self.clean.measurement = Some(Measurement { time, previous_time, process_digest });
-            self.is_view_stale = true;
+            self.effects.invalidate_view();
         }
     }
 
@@ -265,22 +265,22 @@ impl Replicator {
     /// Whether this process knows each horizon that was prepared everywhere before it started, even
     /// if its own disk is a snapshot.
     fn has_greeted_all_members(&self) -> bool {
-        self.peers.iter().all(|peer| self.clean.greeted_by.contains(&peer.member.name))
+        self.table.iter_peers().all(|peer| self.clean.greeted_by.contains(&peer.member.name))
     }
 
     /// Whether the log lacks the checkpoint of its clean time, and some member may supply it. Without
     /// that checkpoint's cut, this replica could write a version below a verified delete.
     pub(crate) fn lacks_clean_record(&self) -> bool {
         let (origin, sequence) = self.clean.state.clean.unwrap_or_default().record;
-        !self.durable.contains(origin, sequence)
+        !self.table.durable().contains(origin, sequence)
             && (self.find_process_digest().is_none()
-                || self.peers.iter().any(|peer| peer.durable.contains(origin, sequence)))
+                || self.table.iter_peers().any(|peer| peer.durable.contains(origin, sequence)))
     }
 
     /// Yields the report of each member, this one first, or `None` for an unreachable one.
     fn iter_clean_reports(&self) -> impl Iterator<Item = Option<CleanReport>> {
         let get_report = |peer: &Peer| Some(peer.report()?.clean);
-        [Some(self.build_clean_report())].into_iter().chain(self.peers.iter().map(get_report))
+        [Some(self.build_clean_report())].into_iter().chain(self.table.iter_peers().map(get_report))
     }
 
     /// Returns zero unless all members are connected and agree on their processes.

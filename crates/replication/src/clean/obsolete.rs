@@ -60,7 +60,7 @@ impl Replicator {
 
     pub(crate) fn build_clean_hello(&self, receiver: ReplicaName) -> CleanHello {
         let probed = self.clean.probes.by_peer.get(&receiver).filter(|_| !self.is_obsolete());
-        let get_sequence = |origin: &Incarnation| (*origin, self.durable.get(*origin));
+        let get_sequence = |origin: &Incarnation| (*origin, self.table.durable().get(*origin));
         let mut state = self.get_clean_state();
         // A refused peer learns why, also if this disk has not stored that vote yet.
         state.horizon.merge_vote(self.clean.state.horizon.omit_abort());
@@ -109,7 +109,7 @@ impl Replicator {
     /// Counts the entries of this obsolete disk that the members have reported as missing.
     pub(crate) fn count_obsolete_entries(&self) -> u64 {
         (self.clean.probes.held_by_members.iter())
-            .map(|(origin, held)| self.durable.get(*origin).0.saturating_sub(held.0))
+            .map(|(origin, held)| self.table.durable().get(*origin).0.saturating_sub(held.0))
             .fold(0, u64::saturating_add)
     }
 
@@ -140,12 +140,12 @@ impl Replicator {
     fn merge_horizon_vote(&mut self, vote: HorizonVote) {
         let was_obsolete = self.is_obsolete();
         self.clean.state.horizon.merge_vote(vote);
-        self.is_view_stale |= was_obsolete != self.is_obsolete();
+        self.effects.invalidate_view_if(was_obsolete != self.is_obsolete());
         if !was_obsolete && self.is_obsolete() {
             tracing::error!(
                 "this disk is older than the tombstone retention, and must be replaced"
             );
-            self.list_links().into_iter().for_each(|link| self.close_link(link));
+            self.close_all_links();
         }
     }
 
@@ -157,7 +157,8 @@ impl Replicator {
         let get_held =
             |origin: &Incarnation| self.clean.probes.held_by_members.get(origin).copied();
         let origins = self
-            .durable
+            .table
+            .durable()
             .iter()
             .filter(|(origin, last)| get_held(&origin.incarnation) < Some(*last));
         let mut origins = Vec::from_iter(origins.map(|(origin, _)| origin.incarnation));
@@ -175,7 +176,7 @@ impl Replicator {
         let entry_count = self.count_obsolete_entries();
         if entry_count != previous_count {
             tracing::warn!(entry_count, "this old disk holds entries that the members lack");
-            self.is_view_stale = true;
+            self.effects.invalidate_view();
         }
     }
 }

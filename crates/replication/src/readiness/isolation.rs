@@ -5,9 +5,8 @@
 
 use std::time::Duration;
 
-use crate::Replicator;
-use crate::peer::Peer;
-use crate::readiness::catch_up::RECONNECT_TIMEOUT;
+use crate::config::RECONNECT_TIMEOUT;
+use crate::table::ReplicaTable;
 
 #[derive(Default)]
 pub(crate) struct Isolation {
@@ -22,28 +21,17 @@ impl Isolation {
     }
 
     /// Returns whether `is_isolated` has changed.
-    pub fn update_state(&mut self, peers: &[Peer], now: Duration) -> bool {
+    pub fn update_state(&mut self, table: &ReplicaTable, now: Duration) -> bool {
         // After an activation, two peers of its own child can acknowledge changes by themselves.
-        let ignores_sibling = peers.iter().filter(|peer| !peer.is_in_sibling).count() >= 2;
-        if peers.iter().any(|peer| peer.is_connected() && !(ignores_sibling && peer.is_in_sibling))
+        let ignores_sibling = table.iter_peers().filter(|peer| !peer.is_in_sibling).count() >= 2;
+        if table
+            .iter_peers()
+            .any(|peer| peer.is_connected() && !(ignores_sibling && peer.is_in_sibling))
         {
             self.last_contact_at = Some(now);
         }
-        let is_isolated = peers.len() >= 2
+        let is_isolated = table.count_peers() >= 2
             && self.last_contact_at.is_none_or(|time| now >= time + RECONNECT_TIMEOUT);
         std::mem::replace(&mut self.is_isolated, is_isolated) != is_isolated
-    }
-}
-
-impl Replicator {
-    /// When an isolation ends, reads stay refused until the replica holds what its peers have.
-    pub(crate) fn update_isolation(&mut self, now: Duration) {
-        if self.isolation.update_state(&self.peers, now) {
-            self.is_view_stale = true;
-            if self.catch_up.has_ended() {
-                let targets = self.peers.iter().flat_map(|peer| &peer.catch_up_target.entries);
-                self.catch_up.postponed_target.extend(targets);
-            }
-        }
     }
 }

@@ -3,11 +3,13 @@
 //! No TLS session survives that, so the evidence arrives in the first heartbeat of a new link: the
 //! peer has received a heartbeat or an entry from this incarnation that this process never sent.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::catch_up::CatchUpCause;
-use crate::{Heartbeat, Link, Replicator};
+use recallstore_model::{ReplicaName, Sequence};
+
+use crate::message::Heartbeat;
+use crate::table::ReplicaTable;
 
 /// Exceeds the heartbeats that are sent on a broken link before it is closed.
 const MAX_SENT_TIME_COUNT: usize = 1024;
@@ -21,48 +23,59 @@ pub enum Reversion {
     Diverged,
 }
 
-/// The monotonic times in the latest heartbeats to one peer, in ascending order.
+/// Invariant: a process that was not reverted is never reported, and a report is final.
 #[derive(Default)]
-pub(crate) struct SentHeartbeats(VecDeque<Duration>);
-
-impl SentHeartbeats {
-    pub fn record_time(&mut self, time: Duration) {
-        if self.0.len() == MAX_SENT_TIME_COUNT {
-            self.0.pop_front();
-        }
-        self.0.push_back(time);
-    }
-
-    fn may_contain(&self, time: Duration) -> bool {
-        self.0.len() == MAX_SENT_TIME_COUNT && time < self.0[0] || self.0.contains(&time)
-    }
+pub(crate) struct ReversionDetector {
+    /// The monotonic times in the latest heartbeats to each peer, in ascending order.
+    sent_times: BTreeMap<ReplicaName, VecDeque<Duration>>,
+    reversion: Option<Reversion>,
 }
 
-impl Replicator {
-    /// If this returns a value, the replica has no links and serves nothing, and it must exit.
+impl ReversionDetector {
     pub fn get_reversion(&self) -> Option<Reversion> {
         self.reversion
     }
 
-    /// Call before `heartbeat` is applied, because its vector would confirm reused sequences.
-    pub(crate) fn detect_reversion(&mut self, link: Link, heartbeat: &Heartbeat) {
-        let Some(sender) = self.find_linked_peer(link) else { return };
-        let own = self.origin.incarnation;
-        let last_sequence = self.durable.get(own).max(self.last_read_sequence);
+    pub fn record_sent_heartbeat(&mut self, receiver: ReplicaName, heartbeat: &Heartbeat) {
+        let times = self.sent_times.entry(receiver).or_default();
+        if times.len() == MAX_SENT_TIME_COUNT {
+            times.pop_front();
+        }
+        times.push_back(heartbeat.clock.monotonic_time);
+    }
+
+    pub fn remove_peer(&mut self, name: ReplicaName) {
+        self.sent_times.remove(&name);
+    }
+
+    /// Returns whether `heartbeat` proves a reversion. This process has sent no own entry after
+    /// `last_sequence`. Call before `table` stores the heartbeat, whose vector would confirm reused
+    /// sequences.
+    pub fn detect_reversion(
+        &mut self,
+        sender: ReplicaName,
+        heartbeat: &Heartbeat,
+        last_sequence: Sequence,
+        table: &ReplicaTable,
+    ) -> bool {
+        let own = table.origin();
         let has_unknown_entry = (heartbeat.durable.iter())
-            .any(|&(origin, sequence)| origin == self.origin && sequence > last_sequence);
+            .any(|&(origin, sequence)| origin == own && sequence > last_sequence);
         let has_unknown_heartbeat = heartbeat.last_received.is_some_and(|(incarnation, time)| {
-            incarnation == own && !sender.sent_heartbeats.may_contain(time)
+            incarnation == own.incarnation && !self.may_have_sent(sender, time)
         });
         if !has_unknown_entry && !has_unknown_heartbeat {
-            return;
+            return false;
         }
-        let is_confirmed = self.peers.iter().any(|peer| peer.durable.get(own) == last_sequence);
+        let is_confirmed =
+            table.iter_peers().any(|peer| peer.durable.get(own.incarnation) == last_sequence);
         self.reversion = Some(if is_confirmed { Reversion::Outdated } else { Reversion::Diverged });
-        for link in self.list_links() {
-            self.close_link(link);
-        }
-        self.catch_up.cause = Some(CatchUpCause::Reverted);
-        self.publish_view();
+        true
+    }
+
+    fn may_have_sent(&self, receiver: ReplicaName, time: Duration) -> bool {
+        self.sent_times.get(&receiver).is_some_and(|times| {
+            times.len() == MAX_SENT_TIME_COUNT && time < times[0] || times.contains(&time)
+        })
     }
 }

@@ -4,8 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use recallstore_model::{Entries, Incarnation, Origin, Sequence};
 
-use crate::Replicator;
-
 /// Whole frames of one origin, with the sequences `first..=last`.
 #[derive(Clone, Debug)]
 pub struct FrameSpan {
@@ -65,13 +63,11 @@ pub(crate) struct RecentFrames {
     byte_count: u64,
 }
 
-impl Replicator {
-    pub fn count_recent_frame_bytes(&self) -> u64 {
-        self.recent.byte_count
-    }
-}
-
 impl RecentFrames {
+    pub fn byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
     pub fn insert_span(&mut self, span: FrameSpan, capacity_bytes: u64) {
         let key = (span.origin.incarnation, span.first);
         self.byte_count += span.byte_count();

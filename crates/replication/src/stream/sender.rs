@@ -1,96 +1,124 @@
 //! Serves subscriptions: sends synced frames in order, within the receiver's credit.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use recallstore_model::{Incarnation, Sequence};
 
-use crate::peer::{Peer, find_connection, find_peer, select_channel};
-use crate::stream::expedite::ConfirmationTimer;
-use crate::{Action, Channel, FrameSpan, Link, Message, Replicator, Stream, find_next_period};
+use super::frame_cache::{FrameSpan, RecentFrames};
+use super::outbound::Outbound;
+use crate::config::{Durability, ProtocolSettings};
+use crate::effects::{Effects, LogRead};
+use crate::message::{Link, Stream};
+use crate::schedule::find_next_period;
+use crate::table::ReplicaTable;
+use crate::table::peer::{Peer, select_channel};
 
-/// A log read for a stream stops at the first frame boundary after this size.
-pub const TARGET_MESSAGE_BYTES: usize = 512 << 10;
-/// Bounds the copy that joins cached spans, because the caller holds a lock meanwhile.
-const MAX_JOINED_BYTES: u64 = 256 << 10;
-/// This many waiting entries are sent without waiting for the batch interval.
-const FULL_BATCH_ENTRY_COUNT: u64 = 128;
+/// A peer is slow if it takes this much longer than a round trip to confirm an awaited entry.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(30);
+/// Round trips to other regions are compared in steps of this size, so that noise rarely reorders them.
+const ROUND_TRIP_STEP: Duration = Duration::from_millis(8);
 
-/// A request to read the frames of `stream.origin` that follow `after`.
-#[derive(Clone, Copy, Debug)]
-pub struct LogRead {
-    pub link: Link,
-    /// The connection of `link` that will carry the frames.
-    pub channel: Channel,
-    pub stream: Stream,
-    pub after: Sequence,
-    /// The receiver's remaining credit. No frame may start after this many bytes.
-    pub max_bytes: usize,
+/// The streams that peers pull from this replica.
+///
+/// Invariant: an open link has at most one stream of each origin, which is its latest subscription.
+pub(crate) struct Sender {
+    settings: ProtocolSettings,
+    streams: BTreeMap<(Link, Incarnation), Outbound>,
+    recent: RecentFrames,
+    /// For each origin, the sequence after which the latest failed read of the log started.
+    failed_reads: BTreeMap<Incarnation, Sequence>,
+    /// The last own entry that a log read returned. That can precede its commit.
+    last_read_sequence: Sequence,
 }
 
-pub(crate) struct Outbound {
-    stream: Stream,
-    channel: Channel,
-    sent: Sequence,
-    sent_bytes: u64,
-    credit: u64,
-    is_reading: bool,
-    next_batch_at: Duration,
-    retry_read_at: Duration,
-    /// A request waits for the entries up to this sequence.
-    awaited: Sequence,
-    /// The value of `awaited` that the receiver was last told.
-    announced: Sequence,
-    pub confirmation: ConfirmationTimer,
-}
-
-impl Outbound {
-    pub fn await_sequence(&mut self, sequence: Sequence) {
-        self.awaited = self.awaited.max(sequence);
+impl Sender {
+    pub fn new(settings: ProtocolSettings) -> Self {
+        Self {
+            settings,
+            streams: BTreeMap::new(),
+            recent: RecentFrames::default(),
+            failed_reads: BTreeMap::new(),
+            last_read_sequence: Sequence(0),
+        }
     }
 
-    /// Tells the receiver of newly awaited entries. It precedes their frames on the same channel, so
-    /// that both share a write to the socket.
-    fn announce_awaited(&mut self, link: Link, durable: Sequence) -> Option<Action> {
-        let sequence = Some(self.awaited.min(durable)).filter(|last| *last > self.announced)?;
-        self.announced = sequence;
-        let message = Message::Expedite { origin: self.stream.origin.incarnation, sequence };
-        Some(Action::Send { link, channel: self.channel, message })
+    pub fn cache_frames(&mut self, span: FrameSpan) {
+        self.recent.insert_span(span, self.settings.recent_frame_bytes);
     }
 
-    fn is_due(&self, durable: Sequence, now: Duration) -> bool {
-        let waiting_count = durable.0.saturating_sub(self.sent.0);
-        let is_batch_due = self.sent < self.awaited
-            || now >= self.next_batch_at
-            || waiting_count >= FULL_BATCH_ENTRY_COUNT;
-        waiting_count > 0 && is_batch_due && self.sent_bytes < self.credit && !self.is_reading
+    pub fn discard_recent_frames(&mut self) {
+        self.recent = RecentFrames::default();
     }
 
-    fn send_span(&mut self, link: Link, span: &FrameSpan) -> Action {
-        self.sent = span.last();
-        self.sent_bytes += span.byte_count();
-        let payload = span.frames().as_bytes().clone();
-        let message = Message::Frames { stream: self.stream, payload };
-        Action::Send { link, channel: self.channel, message }
+    pub fn count_recent_frame_bytes(&self) -> u64 {
+        self.recent.byte_count()
     }
-}
 
-impl Peer {
-    /// Lists the numbers of the streams on which this peer has not confirmed all sent frames.
-    pub fn list_streams_in_transit(&self) -> Vec<u64> {
-        (self.connection.iter().flat_map(|connection| &connection.outbound))
-            .filter(|(origin, outbound)| outbound.sent > self.durable.get(**origin))
-            .map(|(_, outbound)| outbound.stream.number)
-            .collect()
+    /// Returns the last own sequence that this process may have sent.
+    pub fn get_last_sendable_sequence(&self, table: &ReplicaTable) -> Sequence {
+        table.durable().get(table.origin().incarnation).max(self.last_read_sequence)
     }
-}
 
-impl Replicator {
+    /// Starts `stream` after the sequence `after`. Returns false if `link` has closed, or has a
+    /// later stream of the same origin.
+    pub fn add_stream(
+        &mut self,
+        link: Link,
+        stream: Stream,
+        after: Sequence,
+        credit: u64,
+        table: &ReplicaTable,
+        now: Duration,
+    ) -> bool {
+        let Some(peer) = table.find_linked_peer(link) else { return false };
+        let key = (link, stream.origin.incarnation);
+        if self.streams.get(&key).is_some_and(|current| current.stream().number >= stream.number) {
+            return false;
+        }
+        let channel = select_channel(peer.is_same_region, stream.origin == table.origin());
+        self.streams.insert(key, Outbound::new(link, channel, stream, after, credit, now));
+        true
+    }
+
+    pub fn remove_stream(&mut self, link: Link, stream: Stream) {
+        if self.find_outbound(link, stream).is_some() {
+            self.streams.remove(&(link, stream.origin.incarnation));
+        }
+    }
+
+    pub fn remove_link(&mut self, link: Link) {
+        self.streams.retain(|(stream_link, _), _| *stream_link != link);
+    }
+
+    /// Applies a `Message::Progress`, and returns whether the stream was waiting for credit.
+    pub fn record_progress(
+        &mut self,
+        link: Link,
+        stream: Stream,
+        durable: Sequence,
+        credit: u64,
+        now: Duration,
+    ) -> bool {
+        self.find_outbound(link, stream).is_some_and(|outbound| {
+            outbound.record_confirmation(durable, now);
+            outbound.raise_credit(credit)
+        })
+    }
+
     /// `span` is `None` if the read failed. It is then retried, unless the receiver changes its
     /// source first.
-    pub fn handle_log_read(&mut self, read: LogRead, span: Option<&FrameSpan>, now: Duration) {
+    pub fn handle_log_read(
+        &mut self,
+        read: LogRead,
+        span: Option<&FrameSpan>,
+        table: &ReplicaTable,
+        now: Duration,
+        effects: &mut Effects,
+    ) {
         let retry_at = now + self.settings.stall_timeout;
         let origin = read.stream.origin.incarnation;
-        if let Some(span) = span.filter(|_| origin == self.origin.incarnation) {
+        if let Some(span) = span.filter(|_| origin == table.origin().incarnation) {
             self.last_read_sequence = self.last_read_sequence.max(span.last());
         }
         match span {
@@ -100,126 +128,94 @@ impl Replicator {
             None => _ = self.failed_reads.insert(origin, read.after),
         }
         let Some(outbound) = self.find_outbound(read.link, read.stream) else { return };
-        outbound.is_reading = false;
-        match span.filter(|span| span.first() == outbound.sent.next()) {
-            Some(span) => {
-                let action = outbound.send_span(read.link, span);
-                self.actions.push_back(action);
-                self.send_frames(now);
-            }
-            None => outbound.retry_read_at = retry_at,
+        if outbound.finish_read(span, retry_at, effects) {
+            self.send_frames(table, now, effects);
         }
     }
 
     /// See `Heartbeat::unreadable_origins`.
-    pub(crate) fn list_unreadable_origins(&self, peer: &Peer) -> Vec<Incarnation> {
+    pub fn list_unreadable_origins(&self, peer: &Peer) -> Vec<Incarnation> {
         (self.failed_reads.iter())
             .filter(|(origin, after)| peer.durable.get(**origin) == **after)
             .map(|(origin, _)| *origin)
             .collect()
     }
 
-    pub(crate) fn handle_subscribe(
-        &mut self,
-        link: Link,
-        stream: Stream,
-        after: Sequence,
-        credit: u64,
-        now: Duration,
-    ) {
-        let Some(peer) = find_peer(&mut self.peers, link) else { return };
-        let channel = select_channel(peer.is_same_region, stream.origin == self.origin);
-        let Some(connection) = &mut peer.connection else { return };
-        let current = connection.outbound.get(&stream.origin.incarnation);
-        if current.is_some_and(|current| current.stream.number >= stream.number) {
-            return;
-        }
-        let outbound = Outbound {
-            stream,
-            channel,
-            sent: after,
-            sent_bytes: 0,
-            credit,
-            is_reading: false,
-            next_batch_at: now,
-            retry_read_at: now,
-            awaited: Sequence(0),
-            announced: Sequence(0),
-            confirmation: ConfirmationTimer::default(),
-        };
-        connection.outbound.insert(stream.origin.incarnation, outbound);
-        self.send_frames(now);
+    /// Lists the numbers of the streams on which `peer` has not confirmed all sent frames.
+    pub fn list_streams_in_transit(&self, peer: &Peer) -> Vec<u64> {
+        let Some(link) = peer.link() else { return Vec::new() };
+        (self.streams.range((link, Incarnation(0))..=(link, Incarnation(u64::MAX))))
+            .filter(|((_, origin), outbound)| {
+                outbound.get_sent_sequence() > peer.durable.get(*origin)
+            })
+            .map(|(_, outbound)| outbound.stream().number)
+            .collect()
     }
 
-    pub(crate) fn handle_progress(
-        &mut self,
-        link: Link,
-        stream: Stream,
-        durable: Sequence,
-        credit: u64,
-        now: Duration,
-    ) {
-        if let Some(peer) = find_peer(&mut self.peers, link) {
-            peer.durable.advance_to(stream.origin, durable);
-        }
-        if let Some(outbound) = self.find_outbound(link, stream) {
-            outbound.confirmation.record_confirmation(durable, now);
-            let was_exhausted = outbound.sent_bytes >= outbound.credit;
-            outbound.credit = outbound.credit.max(credit);
-            if was_exhausted {
-                self.send_frames(now);
-            }
-        }
-    }
-
-    pub(crate) fn handle_unsubscribe(&mut self, link: Link, stream: Stream) {
-        if let Some(connection) = find_connection(&mut self.peers, link) {
-            connection.outbound.retain(|_, outbound| outbound.stream != stream);
-        }
-    }
-
-    pub(crate) fn send_frames(&mut self, now: Duration) {
-        // Batches of all streams fall due together, so that one wake-up sends them.
+    pub fn send_frames(&mut self, table: &ReplicaTable, now: Duration, effects: &mut Effects) {
+        // The batches of all streams are due together, so that one wake-up sends them.
         let next_batch_at = find_next_period(now, self.settings.batch_interval);
-        for connection in self.peers.iter_mut().filter_map(|peer| peer.connection.as_mut()) {
-            let link = connection.link;
-            for outbound in connection.outbound.values_mut() {
-                let stream = outbound.stream;
-                let durable = self.durable.get(stream.origin.incarnation);
-                self.actions.extend(outbound.announce_awaited(link, durable));
-                while outbound.is_due(durable, now) {
-                    let (after, max_bytes) =
-                        (outbound.sent, (outbound.credit - outbound.sent_bytes) as usize);
-                    if let Some(span) = self
-                        .recent
-                        .find_span(stream.origin, after, MAX_JOINED_BYTES)
-                        .and_then(|span| span.truncate_frames(max_bytes))
-                    {
-                        self.actions.push_back(outbound.send_span(link, &span));
-                    } else if now >= outbound.retry_read_at {
-                        outbound.is_reading = true;
-                        self.actions.push_back(Action::ReadLog(LogRead {
-                            link,
-                            channel: outbound.channel,
-                            stream,
-                            after,
-                            max_bytes,
-                        }));
-                    } else {
-                        break;
-                    }
-                    // A relay forwards at once, because the origin has batched the entries already.
-                    if outbound.sent == durable && stream.origin == self.origin {
-                        outbound.next_batch_at = next_batch_at;
-                    }
-                }
+        for outbound in self.streams.values_mut() {
+            let origin = outbound.stream().origin;
+            let durable = table.durable().get(origin.incarnation);
+            // A relay forwards at once, because the origin has batched the entries already.
+            let next_batch_at = (origin == table.origin()).then_some(next_batch_at);
+            outbound.send_due_frames(durable, &self.recent, next_batch_at, now, effects);
+        }
+    }
+
+    /// Marks the entries of `origin` up to `sequence` as awaited on `link`. Returns whether that
+    /// link has a stream of `origin`.
+    pub fn await_entries(&mut self, link: Link, origin: Incarnation, sequence: Sequence) -> bool {
+        let outbound = self.streams.get_mut(&(link, origin));
+        outbound.map(|outbound| outbound.await_sequence(sequence)).is_some()
+    }
+
+    /// Marks the entries of `origin` up to `sequence` as awaited on all streams to other regions.
+    pub fn expedite_region_copy(
+        &mut self,
+        origin: Incarnation,
+        sequence: Sequence,
+        table: &ReplicaTable,
+    ) {
+        for link in table.iter_peers().filter(|peer| !peer.is_same_region).filter_map(Peer::link) {
+            self.await_entries(link, origin, sequence);
+        }
+    }
+
+    /// Marks this replica's entries as awaited on the streams of the peers that should confirm them:
+    /// the nearest one that is not slow, and the slow ones before it.
+    ///
+    /// Equally near peers follow this replica in the order of their names, cyclically. So each
+    /// replica of a region holds the second copies of one other.
+    pub fn expedite_second_copy(&mut self, table: &ReplicaTable, now: Duration) {
+        let own = table.origin();
+        let last = table.durable().get(own.incarnation);
+        let copies = table.iter_peers().filter(|peer| peer.is_second_copy(Durability::Replica));
+        let mut copies = Vec::from_iter(copies);
+        copies.sort_by_key(|peer| {
+            let distance = (!peer.is_same_region)
+                .then(|| peer.get_round_trip().as_nanos() / ROUND_TRIP_STEP.as_nanos());
+            (distance, peer.member.name < own.replica)
+        });
+        for peer in copies {
+            let outbound =
+                peer.link().and_then(|link| self.streams.get_mut(&(link, own.incarnation)));
+            let Some(outbound) = outbound else { continue };
+            let confirmed = peer.durable.get(own.incarnation);
+            outbound.record_confirmation(confirmed, now);
+            if confirmed < last {
+                outbound
+                    .await_confirmation(last, now + peer.get_round_trip() + CONFIRMATION_TIMEOUT);
+            }
+            if !outbound.is_slow(now) {
+                break;
             }
         }
     }
 
     fn find_outbound(&mut self, link: Link, stream: Stream) -> Option<&mut Outbound> {
-        let connection = find_connection(&mut self.peers, link)?;
-        let outbound = connection.outbound.get_mut(&stream.origin.incarnation)?;
-        (outbound.stream == stream).then_some(outbound)
+        let outbound = self.streams.get_mut(&(link, stream.origin.incarnation))?;
+        (outbound.stream() == stream).then_some(outbound)
     }
 }

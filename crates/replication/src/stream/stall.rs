@@ -6,16 +6,8 @@
 
 use std::time::Duration;
 
-use recallstore_model::Origin;
-
-use crate::peer::select_channel;
-use crate::{Channel, Link, Replicator};
-
 /// The timeout doubles up to this many times, so that a source with a slow disk can read a frame.
 const MAX_STALL_DOUBLINGS: u32 = 7;
-/// The least timeout before frames are requested from another region a second time. Queues and
-/// retransmissions on a congested link can silence one connection for over a second.
-const CROSS_REGION_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this many consecutive stalls, the cause is probably not one source.
 const FAILING_STALL_COUNT: u32 = 2;
 
@@ -58,51 +50,10 @@ impl StallTimer {
     pub fn is_failing(&self) -> bool {
         self.stall_count >= FAILING_STALL_COUNT
     }
-}
 
-impl Replicator {
-    /// Returns the last time at which the next frames of `origin` were known to be on their way.
-    pub(crate) fn find_last_progress(&self, origin: Origin) -> Option<Duration> {
-        let (link, stream) = self.inbound.get(&origin)?.get_source()?;
-        let source = self.find_linked_peer(link)?;
-        let (connection, report) = (source.connection.as_ref()?, source.report()?);
-        let channel =
-            select_channel(source.is_same_region, source.current_origin() == Some(origin));
-        // The control channel carries one stream, and the heartbeats wait behind its frames.
-        if channel == Channel::Control || report.streams_in_transit.contains(&stream.number) {
-            return Some(connection.last_payload_at[channel as usize]);
-        }
-        let awaits_relay = report.fetched_origins.contains(&origin.incarnation)
-            && !source.has_entries_after(origin, self.get_accepted_sequence(origin));
-        awaits_relay.then_some(connection.last_received_at)
-    }
-
-    /// Whether the source `current` of `origin` must be replaced.
-    pub(crate) fn has_stalled(
-        &self,
-        origin: Origin,
-        current: Option<Link>,
-        timer: StallTimer,
-        now: Duration,
-    ) -> bool {
-        let Some(since) = timer.waiting_since else { return false };
-        let stall_timeout = self.settings.stall_timeout;
-        if now < since + stall_timeout * (1 << timer.stall_count.min(MAX_STALL_DOUBLINGS)) {
-            return false;
-        }
-        let find_peer = |link: Option<Link>| self.find_linked_peer(link?);
-        let crosses_regions = find_peer(self.choose_replacement(origin, current))
-            .is_some_and(|peer| !peer.is_same_region);
-        // Within a region, silence means a pause or a crash, and not congestion.
-        let has_silent_relay = (find_peer(current).filter(|peer| peer.is_same_region))
-            .and_then(|peer| peer.connection.as_ref())
-            .is_some_and(|connection| now >= connection.last_received_at + stall_timeout);
-        // A replacement that has supplied all that it held may now be waiting for this replica.
-        let is_exhausted_replacement = self.iter_holders(origin).all(|peer| peer.link() != current)
-            && self.choose_source(origin, current, now) != current;
-        !crosses_regions
-            || has_silent_relay
-            || is_exhausted_replacement
-            || now >= since + CROSS_REGION_TIMEOUT
+    /// Returns the start of the current wait, if that has exceeded its multiple of `stall_timeout`.
+    pub fn find_expired_wait(&self, stall_timeout: Duration, now: Duration) -> Option<Duration> {
+        let timeout = stall_timeout * (1 << self.stall_count.min(MAX_STALL_DOUBLINGS));
+        self.waiting_since.filter(|since| now >= *since + timeout)
     }
 }

@@ -3,9 +3,10 @@
 //! During a bulk catch-up the lagging streams share one pool, so that one origin can fill a long
 //! link and many cannot exhaust the memory (journal/striped-catch-up.md).
 
-use crate::ProtocolSettings;
-use crate::stream::receiver::MAX_URGENT_ENTRY_COUNT;
+use crate::config::ProtocolSettings;
 
+/// A stream that lacks more entries than two of the largest frames has a backlog.
+pub(crate) const MAX_URGENT_ENTRY_COUNT: u64 = 20_000;
 /// Two full commits. A longer queue takes memory from the cache, and makes nothing faster.
 const USEFUL_QUEUE_BYTES: u64 = 16 << 20;
 /// The pool shrinks by this multiple of the queue's excess. A receiver that is slower than its link
