@@ -3,7 +3,7 @@
 use recallstore_model::{Member, ReplicaName, Shard};
 use serde::{Deserialize, Serialize};
 
-use crate::clean::CleanHello;
+use crate::clean::report::CleanHello;
 
 /// What two replicas exchange before a link, because the log cannot reach a replica without one.
 #[derive(Clone, Debug, Serialize, Deserialize)]

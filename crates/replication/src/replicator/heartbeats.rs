@@ -10,7 +10,6 @@ use crate::clock::version_clock::VersionReport;
 use crate::cluster_state::{ClusterState, MAX_ANNOUNCEMENT_DELAY, compute_offset_seconds};
 use crate::lost_writes::{LossCheck, LossDetector, LostWrite};
 use crate::message::{Heartbeat, Link, Message};
-use crate::report_round::{LinkEpoch, ReportRound, RoundStatus};
 use crate::table::peer::Peer;
 
 impl Replicator {
@@ -51,28 +50,6 @@ impl Replicator {
     pub fn poll_loss_check(&self, check: LossCheck, token: &mut Token) -> Poll<Vec<LostWrite>> {
         self.build_loss_detector()
             .map_or(Poll::Ready(Vec::new()), |detector| detector.poll_lost_writes(check, token))
-    }
-
-    /// Returns `None` unless all members are connected and agree on their processes.
-    pub fn start_replication_round(&mut self) -> Option<ReportRound> {
-        let epoch = self.find_link_epoch()?;
-        Some(ReportRound::new(
-            epoch,
-            self.start_report_round(),
-            self.clean.commit_time,
-            &self.table,
-        ))
-    }
-
-    pub fn poll_replication_round<'a>(&self, round: &'a mut ReportRound) -> RoundStatus<'a> {
-        round.poll_status(self.find_link_epoch(), &self.table)
-    }
-
-    pub(crate) fn find_link_epoch(&self) -> Option<LinkEpoch> {
-        Some(LinkEpoch {
-            process_digest: self.find_process_digest()?,
-            link_count: self.clean.link_count,
-        })
     }
 
     fn build_loss_detector(&self) -> Option<LossDetector<'_>> {
@@ -121,7 +98,7 @@ impl Replicator {
                 .get_blocked_duration(self.clocks.get_monotonic_time()),
             membership_digest: self.compute_membership_digest(),
             round: self.round,
-            clean: self.build_clean_report(),
+            clean: self.clean.build_report(table),
             echoed_round: 0,
             connected_peers: table.iter_connected_peers().map(|peer| peer.member.name).collect(),
             streams_in_transit: Vec::new(),
@@ -177,7 +154,8 @@ impl Replicator {
         {
             return;
         }
-        if !self.handle_clean_report(&heartbeat.clean) {
+        if self.clean.handle_report(&heartbeat.clean, &self.table, &mut self.effects).is_err() {
+            self.close_links_if_obsolete();
             return self.close_link(link);
         }
         self.clocks.handle_version_report(heartbeat.version_clock, now);

@@ -179,7 +179,7 @@ impl Replicator {
             return self.split.poll_step(ready_digest, members, &self.table);
         };
         if !self.has_missed_split()
-            || self.are_all_entries_confirmed() && !self.receiver.has_queued_frames()
+            || self.list_probed_origins().is_empty() && !self.receiver.has_queued_frames()
         {
             return Some(SplitStep::Detach(assigned.clone()));
         }
@@ -217,7 +217,7 @@ impl Replicator {
     ///
     /// Such a replica serves nothing and links to no peer. It follows the split only after the members
     /// have confirmed each of its entries, because a cleanup could remove the last copies of writes.
-    pub(crate) fn has_missed_split(&self) -> bool {
+    pub(super) fn has_missed_split(&self) -> bool {
         // A corrupt membership hides the activation, but then the replica takes no writes.
         self.split.lacks_assigned_activation()
             && !self.table.is_bootstrapping()
@@ -239,7 +239,7 @@ impl Replicator {
             ShardRelation::Equal => return Ok(()),
             ShardRelation::Ancestor => {
                 self.split.record_outside_member(&hello.member);
-                self.record_probe(name, &hello.clean);
+                self.probes.record_probe(name, &hello.clean);
             }
             ShardRelation::Descendant => {
                 self.membership.check_removal_report(hello, &self.table, &mut self.effects)?;
@@ -250,7 +250,7 @@ impl Replicator {
                         self.effects.invalidate_view();
                     }
                 }
-                self.record_probe_answers(&hello.clean);
+                self.probes.record_answers(&hello.clean, self.table.durable(), &mut self.effects);
             }
             ShardRelation::Unrelated => {}
         }

@@ -1,5 +1,6 @@
 //! The protocol's entry points, which pass each event to the components in a fixed order.
 
+mod checkpoints;
 mod heartbeats;
 mod membership;
 mod status;
@@ -10,7 +11,8 @@ use std::time::Duration;
 use recallstore_model::{Incarnation, Member, Origin, Sequence, Timestamp, VersionVector};
 
 use crate::backpressure::Backpressure;
-use crate::clean::CleanTracker;
+use crate::clean::probes::EntryProbes;
+use crate::clean::tracker::CleanTracker;
 use crate::clock::tracker::ClockTracker;
 use crate::clock::version_clock::ClockSynchronizer;
 use crate::config::ProtocolSettings;
@@ -49,7 +51,7 @@ use crate::table::peer::select_channel;
 /// - After every call, drain `poll_action` and execute the actions in order.
 pub struct Replicator {
     settings: ProtocolSettings,
-    pub(crate) table: ReplicaTable,
+    table: ReplicaTable,
     sender: Sender,
     receiver: Receiver,
     membership: Membership,
@@ -59,12 +61,13 @@ pub struct Replicator {
     reversion: ReversionDetector,
     backpressure: Backpressure,
     stability: StabilityTracker,
-    pub(crate) clean: CleanTracker,
+    clean: CleanTracker,
+    probes: EntryProbes,
     clocks: ClockTracker,
     schedule: Schedule,
     /// See `Heartbeat::round`.
     round: u64,
-    pub(crate) effects: Effects,
+    effects: Effects,
 }
 
 impl Replicator {
@@ -89,6 +92,7 @@ impl Replicator {
             backpressure: Backpressure::new(settings.stale_timeout),
             stability: StabilityTracker::default(),
             clean: CleanTracker::default(),
+            probes: EntryProbes::default(),
             clocks: ClockTracker::new(synchronizer, now),
             schedule: Schedule::default(),
             round: 0,
@@ -130,7 +134,7 @@ impl Replicator {
         self.effects.push_action(Action::CloseLink(link));
     }
 
-    pub(crate) fn close_all_links(&mut self) {
+    fn close_all_links(&mut self) {
         self.table.list_links().into_iter().for_each(|link| self.close_link(link));
     }
 
@@ -279,7 +283,7 @@ impl Replicator {
             &self.table,
             &mut self.effects,
         );
-        self.advance_horizon_vote();
+        self.clean.advance_vote(self.find_process_digest(), &self.table);
         self.update_readiness(now);
         self.clocks.update_confirmation(&self.table, now);
         let is_settled = self.schedule.may_become_idle(now) && self.is_settled();
@@ -300,9 +304,9 @@ impl Replicator {
         let preconditions = Preconditions {
             is_reverted: self.get_reversion().is_some(),
             is_leaving_or_obsolete: self.is_leaving() || self.is_obsolete(),
-            may_be_obsolete: self.clean.may_be_obsolete,
+            may_be_obsolete: self.clean.may_be_obsolete(),
             is_behind_configuration: self.split.is_behind_configuration(),
-            lacks_clean_record: self.lacks_clean_record(),
+            lacks_clean_record: self.clean.lacks_record(self.find_process_digest(), &self.table),
             is_awaiting_clock_measurement: self.clocks.is_awaiting_measurement(&self.table),
             has_other_shards: self.split.has_other_shards(),
         };

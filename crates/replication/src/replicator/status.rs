@@ -158,7 +158,8 @@ impl Replicator {
         } else if self.has_missed_split() {
             Readiness::MissedSplit
         } else if self.is_obsolete() {
-            Readiness::Obsolete { unreplicated_entry_count: self.count_obsolete_entries() }
+            let unreplicated_entry_count = self.probes.count_missing_entries(self.durable());
+            Readiness::Obsolete { unreplicated_entry_count }
         } else if self.membership.is_draining() {
             Readiness::Draining
         } else {
