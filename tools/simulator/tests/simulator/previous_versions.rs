@@ -117,9 +117,8 @@ fn a_repair_restores_no_older_version_that_arrived_after_a_compaction() {
     cluster.destroy_entry(0, id, CORRUPT_IN_PLACE);
 }
 
-/// A known issue: compaction keeps only the header of the version directly below the current one.
+/// Compaction kept only the header of the version directly below the current one.
 #[test]
-#[should_panic(expected = "violation S7")]
 fn a_repair_of_two_lost_versions_restores_no_older_version() {
     let (mut cluster, older) = start_with_previous_version();
     send_attempt(&mut cluster, older, 0).unwrap();
@@ -129,6 +128,5 @@ fn a_repair_of_two_lost_versions_restores_no_older_version() {
     cluster.run_for(SECOND / 10);
     cluster.corrupt_all_copies(0, put_id, CORRUPT_IN_PLACE);
     lose_entry_during_purge(&mut cluster, &[0, 1], last_id);
-    let text = cluster.get_text(0, "drink");
-    assert!(!text.is_ok_and(|text| text == "older version"), "violation S7: the older version");
+    assert_eq!(cluster.get_text(0, "drink"), Err(ErrorCode::NotFound));
 }

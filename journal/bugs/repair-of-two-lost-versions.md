@@ -1,0 +1,15 @@
+# A repair of two lost versions restored a much older one
+
+**Found by** the simulator, in one of about 20,000 seeds.
+
+**How it showed.** After a memory's two latest versions were lost together, it returned to a version that an intact, later put had replaced.
+
+**Cause.** Compaction kept only the header of the version directly below the current one. It removed the next lower one, although a still lower one stayed whole in another segment.
+
+**Fix.** Compaction also keeps the header of each version whose predecessor stays whole. So the greatest version that is not lost is either the true previous one, or a header, after which the repair deletes the memory.
+
+**Rejected.** Keeping every header above a whole version would keep a hot memory's entire history until its oldest segment is rewritten. Keeping the concurrent updates of every earlier state would make each purge rewrite most segments twice.
+
+**Cost.** At most one more header for each memory and segment, until a later pass. A memory with two versions is not affected, and neither is a purge whose versions are in log order.
+
+**Test.** `a_repair_of_two_lost_versions_restores_no_older_version` in the simulator.
