@@ -53,7 +53,7 @@ Rejected on paper: a token bucket, because it limits a sequential writer to the 
 - At load, a write waits for the interval of its origin and for that of one peer. Release 0.4.0 waited for the first of three peers, so with four replicas in a region its p50 was 2 ms lower, and one slow sync did not reach its p99.
 - Three replicas at 1,000 a second make a third more syncs than with 0.4.0, because each second copy has its own commit. That is the price of a p50 of 2 ms instead of 13.
 - In one run at 40,000 a second, twelve replicas had a write p50 of 16 ms and a p99 of 27, so the earlier p99 of 46 did not recur. The interval was at its maximum there before too, so this change does not explain that.
-- On one intermediate commit, seed 8000041 exceeded the simulator's bound on unflushed bytes (W5) by 124 of 11,876. It was not diagnosed, and later commits change its schedule. The bound has no term for member changes, which bypass the backlog.
+- On one intermediate commit, seed 8000041 exceeded the simulator's bound on unflushed bytes (W5) by 124 of 11,876. The bound [had no term for member changes](split-and-horizon-seeds.md#four-later-failures), which bypass the backlog.
 
 ## The rest of a commit's cost
 

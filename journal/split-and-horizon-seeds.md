@@ -28,8 +28,8 @@ One repair restored a version that was too old.
 | R3: a node is not ready, or not running | 1016100240, 1016101782 | Fault model | The simulator refused that wipe, and restarted the obsolete node for 60 s. |
 | P1: a node stores the other child | 1016710200, 1016710527 | Simulated operator | Each node failed at its first start, with the configured shard `s1` and the initial shard `s`. |
 | E3: a new member stops serving | 1008722290 | Checker | It had copied an old disk, and then received a checkpoint from before its addition without that checkpoint's cut. |
-| S7: a repair has another state than the previous one | 1016731666 | Product, open | A put and its update were lost together. Their replica had removed the version before them, and still stored an older one. |
-| E1: a compacted range is "rewritten wrongly" | 1016731955 | Checker, open | The range had the same dependencies as in earlier, accepted rewrites. Its superseding delete had since been declared lost, and no longer counted in the model. |
+| S7: a repair has another state than the previous one | 1016731666 | Product, [fixed](bugs/repair-of-two-lost-versions.md) | A put and its update were lost together. Their replica had removed the version before them, and still stored an older one. |
+| E1: a compacted range is "rewritten wrongly" | 1016731955 | Checker | The range had the same dependencies as in earlier, accepted rewrites. Its superseding delete had since been declared lost, and no longer counted in the model. |
 | R1: a log is above its watermark | 1016100687, 1016101018 | Checker, corrected earlier | The one extra entry was a checkpoint, appended just before the check. |
 | C1: a trace lacks its delete | 1016100934, 1016101282, 1016101613 | Checker, corrected earlier | Each run corrupted the last copy of an entry, and a repair then dropped a delete below the horizon. |
 | M1: a drain is not acknowledged | 1016101550 | Product, fixed earlier | One old disk made a whole shard obsolete, because the horizon was applied only after the admission. |
@@ -54,10 +54,9 @@ The product refused the addition in one seed, and had not answered it in the oth
 It now also accepts a missing cut, but only for a checkpoint that was written before that node existed.
 
 **S7 after two lost versions.** `keep_previous_headers` keeps only the header of the state directly before the winner. If that state is lost too, nothing shows that a removed version lay above the older one.
-`a_repair_of_two_lost_versions_restores_no_older_version` reproduces it without splits or dropped tombstones. The fix to build keeps the header of every dead version above one that stays whole.
-That delays the removal of a hot memory's history, so it needs a measurement of the log's size and of the purge's second scan.
+`a_repair_of_two_lost_versions_restores_no_older_version` reproduces it without splits or dropped tombstones. [The fix](bugs/repair-of-two-lost-versions.md) keeps one header above each whole version.
 
-**E1.** The checker should judge a range when it first appears, and afterwards require only that a rewrite keeps its dependencies. That is not built. R1 uses the same test, so this may also be the unexplained R1 below.
+**E1.** A range may now also depend on a superseder that was declared lost after its entry was removed. A first removal still cannot rely on a lost entry. R1 uses the same test, so this may also be the unexplained R1 below.
 
 These messages of the horizon's table did not recur, so their causes remain unconfirmed: a compacted range that reuses a sequence (R1), the two of E1, the drain of a member that never linked (M1), and T3.
 The R1 and E1 failures involved lost entries or an obsolete disk, so the gap in the fault model may explain them.
@@ -74,13 +73,26 @@ But a snapshot from just after a lowering looks the same. If it links after the 
 
 ## Four later failures
 
-Two runs of 10,000 seeds each on e09402b, from 16,800,000 and 1,016,800,000, were stopped after 330 s. They had reached at least the seeds below, which fail again when they run alone. None is diagnosed, and none has a scenario yet.
+Two runs of 10,000 seeds each on e09402b, from 16,800,000 and 1,016,800,000, were stopped after 330 s, with four failures. Seed 8000041 had failed once, on a commit that was later rebased, and failed again when that commit was rebuilt.
 
-| Seed | Message |
-|---|---|
-| 16801238 | S3: a session got `token_part_required`. |
-| 16803595 | R3: a node is not ready 60 s after `destroy_entry`. The log shows two members that both wait for a ready peer, while one refuses the other's repair request every 20 s. |
-| 1016804574 | E1: a node serves without an entry. |
-| 1016807926 | S7: a range with an unknown origin is reported as lost, although one of its entries has a copy. |
+| Seed | Message | At fault | Cause |
+|---|---|---|---|
+| 16803595 | R3: a node is not ready | [Product](bugs/salvaged-removal-after-zeros.md) | Zeros in a corrupt entry hid a member's removal in the salvage file. |
+| 16801238 | S3: `token_part_required` | Simulated client | Its parts exceeded 6 kB, so it sent a placeholder. The bundled clients then repeat the request with that part, and now it does too. |
+| 1016804574 | E1: a node serves without an entry | Checker | An illegible delete was lost after all members had removed the add below it. The model expected that add to return, while the memory rightly stayed deleted. |
+| 1016807926 | S7: a lost range "has a copy" | Checker | A member of the sibling shard rewrote its own copy of that range, which the checker counted as a copy in the shard that had lost it. |
+| 8000041 | W5: 12,000 unflushed bytes | Checker | A replica with a full backlog applied 17 repeats of member changes, which W5 exempts. The bound now grows by exactly the member changes that have passed the current backlog. |
+
+The model now gives up a version with its lost superseder only if no member stores its header. If one does, all must serve it as before.
 
 The planted bugs ran on the same commit, and 106 of 107 were caught. The patch `latest-add-attempt-wins` changed the encoding of an add's revision, which the new `Version::to_timestamp` decodes, so C6 failed before C1 could. It now changes both, and C1 catches it.
+
+## Three planted bugs that random seeds miss
+
+Each was missed by 200 further seeds, because another rule usually hides it. They now have scenarios.
+
+| Planted bug | What hid it | What catches it |
+|---|---|---|
+| `clean-time-not-lowered` | No checkpoint is logged while any member stores the old version, so only a copy of a disk could revive it. | A new check of E5 at each append: no disk stores a version below a delete that its clean time covers. The scenario returns a snapshot with the only copy of an update. |
+| `drop-before-merge` | Each purge merges all runs, and two run in every retention. | A disk with space for small merges only. The merge of the later runs then omits the delete, and a get finds the row of the removed put (S6). |
+| `run-before-drop-accepted` | The scrub replaced the old run before the scenario read from it. | A checked get as soon as the replica is ready (S6). |

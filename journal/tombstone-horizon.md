@@ -75,6 +75,6 @@ After the fixes, 4 of 7,500 further seeds of the three kinds failed, again witho
 | R3: a node is not ready | The last copy of an entry was destroyed after member changes. |
 | T3: a repeat got `idempotency_conflict` | Its memory had been deleted 3 s earlier. |
 
-Four planted bugs are caught. Two others were not caught in 300 seeds, so these rules rest on reasoning: the merge before the drop, and the lowering of the clean time.
+Four planted bugs are caught. Two others were not caught in 300 seeds, and [needed scenarios](split-and-horizon-seeds.md#three-planted-bugs-that-random-seeds-miss): the merge before the drop, and the lowering of the clean time.
 
 Once a member has been added, the simulator replaces only one log at a time, because several old disks that do not know that member are the remainder of the first limit.

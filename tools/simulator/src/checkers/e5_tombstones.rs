@@ -84,6 +84,36 @@ pub fn record_checkpoints(simulation: &mut Simulation, frame: &Entries) {
     tombstones.node_counts.resize(tombstones.checkpoints.len(), simulation.nodes.len());
 }
 
+/// Call for each entry that `node` appends. A disk must lower its clean time before it stores a
+/// version below a delete which that time covers, because a copy of it could outlive the delete.
+pub fn check_clean_time(simulation: &Simulation, node: usize, entry: Entry<'_>) {
+    let Simulation { model, observations, .. } = simulation;
+    let tombstones = &observations.tombstones;
+    let record = model.find_record(get_entry_id(entry)).filter(|_| {
+        !tombstones.checkpoints.is_empty()
+            && entry.operation().has_content()
+            && !is_foreign_entry(simulation, node, get_entry_id(entry))
+    });
+    let Some(record) = record else { return };
+    let versions = model.iter_written_versions(entry.assistant(), entry.id());
+    let latest_delete =
+        versions.take_while(|other| other.get_rank() > record.get_rank()).find(|other| {
+            other.get_operation() == OperationKind::Delete
+                && !model.successors.contains(&other.get_id())
+        });
+    let Some(delete) = latest_delete else { return };
+    let (clean_time, (origin, sequence)) =
+        (simulation.nodes[node].disk.lock().image.get_clean_time(), delete.get_id());
+    let is_in_cut = (tombstones.iter_records(|_| true).filter(|each| each.time <= clean_time))
+        .flat_map(|each| &each.cut_changes)
+        .any(|last| last.0 == origin && last.1 >= sequence);
+    require!(
+        "E5",
+        !is_in_cut || delete.generation >= clean_time,
+        "node {node} stores {record:?} below {delete:?} with the clean time {clean_time}"
+    );
+}
+
 /// Returns whether `node` may remove `record` as a dropped delete, and records that drop.
 pub fn check_drop(simulation: &mut Simulation, node: usize, id: EntryId) -> bool {
     let Simulation { model, observations, parameters, .. } = &*simulation;

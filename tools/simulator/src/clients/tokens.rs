@@ -2,7 +2,7 @@
 //!
 //! Only runs with splits pay for the encoding. In the others, a session keeps the decoded token.
 
-use recallstore_model::{ErrorCode, SentToken, StoreError, Token, TokenKey};
+use recallstore_model::{ErrorCode, SentToken, StoreError, Token, TokenKey, TokenSet};
 use recallstore_replica::{Operation, WriteAction};
 
 use super::Session;
@@ -17,12 +17,15 @@ pub struct RequestToken {
     /// The session's state in the shard of the replica. With `parts`, `decode_token` computes it.
     pub decoded: Token,
     parts: Option<String>,
+    /// What the client repeats the request with, if `parts` has only the placeholder of a shard.
+    all_parts: TokenSet,
 }
 
 impl Session {
     pub(crate) fn to_request_token(&self) -> RequestToken {
         let parts = self.parts.as_ref().map(|parts| parts.select_recent(&[]));
-        RequestToken { decoded: self.token.clone(), parts }
+        let all_parts = self.parts.clone().unwrap_or_default();
+        RequestToken { decoded: self.token.clone(), parts, all_parts }
     }
 
     /// Takes the returned token as it is, pruning included, unless another reply came first.
@@ -49,7 +52,7 @@ impl Simulation {
         token: &mut RequestToken,
         must_see_writes: bool,
     ) -> Result<(), StoreError> {
-        let Some(text) = &token.parts else { return Ok(()) };
+        let Some(text) = &mut token.parts else { return Ok(()) };
         let replica = &self.get_process(node).replica;
         let accept_descendant = |part: &Token| {
             let holds_writes = replica.find_missing_entry(part.writes()).is_none();
@@ -62,6 +65,10 @@ impl Simulation {
             Err(StoreError::new(ErrorCode::BehindToken, CHILD_PART_REFUSAL))
         };
         let shard_id = replica.get_served_shard_id();
+        if let Err(error) = parse_parts(text).check_placeholders(|id| id.is_related_to(shard_id)) {
+            tracing::debug!("token: repeating a request with a required part");
+            *text = token.all_parts.select_recent(&error.shard_ids);
+        }
         token.decoded = parse_parts(text).decode_token(shard_id, &TOKEN_KEY, accept_descendant)?;
         Ok(())
     }

@@ -11,7 +11,7 @@ use recallstore_replica::{Directory, ExecutionMode, Readiness, Settings, Trace, 
 use recallstore_simulator::{Crash, Image, Parameters, Simulation, get_count};
 
 use crate::compaction::delete_memory;
-use crate::{UNTIL_HEALED, build_text_update, execute_operation, send_attempt};
+use crate::{UNTIL_HEALED, build_text_update, execute_operation, put_memories, send_attempt};
 
 const RETENTION: Duration = Duration::from_secs(4);
 
@@ -167,6 +167,30 @@ fn a_snapshot_within_the_retention_rejoins() {
     assert_eq!(cluster.get_text(2, "drink"), Err(NotFound));
 }
 
+/// Only the snapshot has the update, which the members then store below a verified delete.
+#[test]
+fn a_snapshot_with_an_update_below_an_old_delete_lowers_the_clean_time() {
+    let mut cluster = start_with_retention(&[3], 5 * RETENTION);
+    cluster.partition_nodes(&[2], UNTIL_HEALED);
+    let update = cluster.begin_batch(vec![build_text_update("drink", "coffee")]);
+    send_attempt(&mut cluster, update, 2).unwrap_err();
+    let snapshot = cluster.copy_disk(2);
+    cluster.replace_disk(2);
+    cluster.check_recovery();
+    delete_memory(&mut cluster, 0, "drink");
+    cluster.run_for(RETENTION / 2);
+    cluster.compact_nodes(0..3);
+    for _ in 0..2 {
+        run_until_event(&mut cluster, "logging a checkpoint");
+    }
+    cluster.run_for(RETENTION / 4);
+    restart_from_image(&mut cluster, 2, &snapshot, &Directory::ALL);
+    assert!(cluster.run_until(RETENTION, |cluster| cluster.is_stored(0, "coffee")));
+    cluster.check_recovery();
+    cluster.check_tombstones_are_dropped();
+    assert_eq!(cluster.get_text(2, "drink"), Err(NotFound));
+}
+
 #[test]
 fn an_obsolete_disk_is_refused_and_reports_the_entries_that_only_it_holds() {
     let mut cluster = start_with_horizon(&[3]);
@@ -219,9 +243,32 @@ fn old_rows_and_an_old_index_revive_nothing() {
         delete_memory(&mut cluster, 0, "drink");
         cluster.check_tombstones_are_dropped();
         restart_from_image(&mut cluster, 1, &snapshot, &[directory]);
+        cluster.wait_for_convergence();
+        // The scrub would soon replace a run that names a removed entry.
+        send_checked_get(&mut cluster, 1, "drink");
         cluster.check_recovery();
         assert_eq!(cluster.get_text(1, "drink"), Err(NotFound));
     }
+}
+
+/// The first run keeps the row of the put, because the disk has no space for a merge of all runs.
+#[test]
+fn a_delete_stays_until_a_merge_has_joined_it_with_the_versions_below_it() {
+    let mut cluster = start_with_horizon(&[2]);
+    put_memories(&mut cluster, 0, 400);
+    cluster.compact_nodes(0..2);
+    cluster.fill_disk(1, 15_000);
+    delete_memory(&mut cluster, 0, "drink");
+    for _ in 0..(10 * RETENTION).as_secs() / 2 {
+        cluster.fill_disk(1, 15_000);
+        cluster.start_compaction(1);
+        cluster.run_for(Duration::from_secs(1));
+        send_checked_get(&mut cluster, 1, "drink");
+    }
+    assert!(read_trace(&cluster, 0, "drink").is_none());
+    assert!(read_trace(&cluster, 1, "drink").is_some());
+    cluster.check_recovery();
+    cluster.check_tombstones_are_dropped();
 }
 
 #[test]
