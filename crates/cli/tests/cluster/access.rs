@@ -248,32 +248,23 @@ fn every_route_admits_exactly_the_permitted_keys_and_logs_no_secret() {
     }
 }
 
-/// Reads the patterns `("METHOD", ["segment", variable])` from the router's source.
+/// The router and the OpenAPI document come from one table, so the document lists every route.
 #[test]
 fn the_table_has_every_route_of_the_router() {
-    let source = include_str!("../../../server/src/http/route.rs");
-    let patterns = source.lines().filter_map(|line| {
-        let (methods, rest) = line.trim().strip_prefix("(\"")?.split_once(", [")?;
-        Some((methods, rest.split_once(']')?.0))
-    });
-    assert!(patterns.clone().count() >= 24, "the router's patterns have another form now");
-    for (methods, segments) in patterns {
-        let segments: Vec<_> = segments.split_terminator(", ").collect();
-        let matches_path = |path: &str| {
-            let path = path.strip_prefix("/v1/assistants/$A").unwrap_or(path);
-            let actual: Vec<_> =
-                path.split('/').skip(1).map(|name| format!("\"{name}\"")).collect();
-            actual.len() == segments.len()
-                && segments
-                    .iter()
-                    .zip(actual)
-                    .all(|(pattern, name)| !pattern.contains('"') || pattern.contains(&name))
+    let document = start_pair()["r1-1"].send_empty("GET /openapi.json").expect_ok();
+    let paths = document["paths"].as_object().unwrap();
+    assert!(paths.len() >= 40, "the document has only {} paths", paths.len());
+    for (template, operations) in paths {
+        let matches_template = |path: &str| {
+            let mut pairs = path.split('/').zip(template.split('/'));
+            path.split('/').count() == template.split('/').count()
+                && pairs.all(|(actual, expected)| actual == expected || expected.starts_with('{'))
         };
-        for method in methods.replace('"', "").split(" | ") {
-            let mut paths = ROUTES.iter().filter_map(|route| route.0.strip_prefix(method));
+        for method in operations.as_object().unwrap().keys().map(|name| name.to_uppercase()) {
+            let mut paths = ROUTES.iter().filter_map(|route| route.0.strip_prefix(&method));
             assert!(
-                paths.any(|path| matches_path(path.trim())),
-                "add {method} {segments:?} to ROUTES"
+                paths.any(|path| matches_template(path.trim())),
+                "add {method} {template} to ROUTES"
             );
         }
     }

@@ -34,6 +34,7 @@ use super::request_runtime::RequestRuntime;
 use super::response::{
     Content, Response, build_response, mark_as_json, render_error, render_small_json,
 };
+use super::route::parse_route;
 use super::route::{Parameters, Route};
 use super::routing_headers::RoutingHeaders;
 use super::upload::Upload;
@@ -383,7 +384,7 @@ fn parse_request(
     executor: &mut RequestExecutor,
 ) -> ApiResult<(Route, Parameters)> {
     let (path, query) = head.split_target();
-    let route = Route::parse(head.method.as_str(), path, query)?;
+    let route = parse_route(head.method.as_str(), path, query)?;
     observation.set_route(&route);
     observation.label_profile(&mut executor.profile);
     match route.get_required_access() {

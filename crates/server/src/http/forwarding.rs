@@ -18,6 +18,7 @@ use super::execution::RequestExecutor;
 use super::handlers::shards::render_wrong_shard;
 use super::observation::Observation;
 use super::response::{Content, Response};
+use super::route::parse_route;
 use super::route::{Parameters, ReadRoute, Route};
 use super::{ApiResult, headers};
 use crate::runtime::queue_delay::check_queue_delay;
@@ -76,7 +77,7 @@ impl Forwarder {
     #[cold]
     pub fn report_split(&self, error: StoreError, head: &RequestHead) -> ApiResult {
         let (path, query) = head.split_target();
-        if let Route::Members(_) = Route::parse(head.method.as_str(), path, query)? {
+        if let Route::Members(_) = parse_route(head.method.as_str(), path, query)? {
             return Err(error);
         }
         if !headers::parse_direct(&head.headers)? {

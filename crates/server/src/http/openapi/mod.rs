@@ -1,21 +1,20 @@
-//! `/openapi.json`. Bodies come from the handlers' types, and parameters from the router.
+//! `/openapi.json`. Bodies come from the handlers' types, and everything else from the route table.
 
-mod operations;
+pub(super) mod operation;
 mod parameters;
-#[cfg(test)]
-mod tests;
 
 use bytes::Bytes;
-use recallstore_api::ErrorResponse;
-use recallstore_api::schema::{build_reference, constrain_schemas};
+use recallstore_api::schema::constrain_schemas;
 use serde_json::{Value, json};
-use utoipa::ToSchema;
 
+use self::operation::Operation;
 use self::parameters::{
     accepts_token, get_sample_value, is_routed, is_write, list_parameters, parse_placeholder,
 };
 use super::authorization::Access;
 use super::route::Route;
+use super::route::{ENDPOINTS, Endpoint};
+use crate::http::route::parse_route;
 
 /// Renders the document. The server does this once, since the route needs no key.
 pub(super) fn render_document(dimension: usize) -> Bytes {
@@ -24,7 +23,9 @@ pub(super) fn render_document(dimension: usize) -> Bytes {
 
 fn build_document(dimension: usize) -> Value {
     let mut document = Document::default();
-    operations::add_operations(&mut document);
+    for endpoint in ENDPOINTS {
+        (endpoint.describe)(&mut document.add_operation(endpoint));
+    }
     let Document { paths, mut schemas, responses } = document;
     constrain_schemas(&mut schemas, dimension);
     move_defaults_to_descriptions(&mut schemas);
@@ -66,10 +67,12 @@ struct Document {
 }
 
 impl Document {
-    fn add_operation(&mut self, method: &str, template: &str, id: &str) -> Operation<'_> {
+    fn add_operation(&mut self, endpoint: &Endpoint) -> Operation<'_> {
+        let Endpoint { methods, template, id, summary, .. } = *endpoint;
+        let method = methods[0];
         let fill_segment = |segment| parse_placeholder(segment).map_or(segment, get_sample_value);
         let path = template.split('/').map(fill_segment).collect::<Vec<_>>().join("/");
-        let route = Route::parse(method, &path, "").expect("every operation has a route");
+        let route = parse_route(method, &path, "").expect("every operation has a route");
         let tag = match route {
             Route::Read(_) | Route::Write { .. } => "memories",
             Route::Keys(_) => "keys",
@@ -78,6 +81,7 @@ impl Document {
         let json = &mut self.paths[template][method.to_lowercase()];
         *json = json!({
             "operationId": id,
+            "summary": summary,
             "tags": [tag],
             "parameters": list_parameters(&route, template),
             "responses": {"200": {"description": "Success."}},
@@ -103,105 +107,5 @@ impl Document {
             operation.with_header("Recall-Time", description).with_errors(&[401, 403, 429, 503]);
         }
         operation
-    }
-}
-
-struct Operation<'a> {
-    json: &'a mut Value,
-    schemas: &'a mut Value,
-    responses: &'a mut Value,
-}
-
-impl Operation<'_> {
-    fn with_summary(&mut self, summary: &str) -> &mut Self {
-        self.json["summary"] = summary.into();
-        self
-    }
-
-    fn with_request<T: ToSchema>(&mut self) -> &mut Self {
-        let schema = self.register_schema::<T>();
-        self.with_request_schema(schema)
-    }
-
-    fn with_request_schema(&mut self, schema: Value) -> &mut Self {
-        self.json["requestBody"] = json!({"required": true, "content": describe_json(schema)});
-        self.with_errors(&[413])
-    }
-
-    fn with_optional_request<T: ToSchema>(&mut self) -> &mut Self {
-        self.with_request::<T>().json["requestBody"]["required"] = false.into();
-        self
-    }
-
-    fn with_response<T: ToSchema>(&mut self) -> &mut Self {
-        self.json["responses"]["200"]["content"] = describe_json(self.register_schema::<T>());
-        self
-    }
-
-    fn with_untyped_response(&mut self, media_type: &str) -> &mut Self {
-        self.json["responses"]["200"]["content"][media_type] = json!({});
-        self
-    }
-
-    fn with_entity_tag(&mut self) -> &mut Self {
-        self.with_header("ETag", "The `etag` field, quoted.")
-    }
-
-    fn with_header(&mut self, name: &str, description: &str) -> &mut Self {
-        self.json["responses"]["200"]["headers"][name] = json!({"description": description, "required": !name.starts_with("Recall-"), "schema": {"type": "string"}});
-        self
-    }
-
-    fn with_errors(&mut self, statuses: &[u16]) -> &mut Self {
-        let content = describe_json(self.register_schema::<ErrorResponse>());
-        for &status in statuses {
-            let (name, description) = describe_error(status);
-            self.responses[name] = json!({"description": description, "content": content});
-            if matches!(status, 429 | 503) {
-                self.responses[name]["headers"]["Retry-After"] =
-                    json!({"required": true, "schema": {"type": "integer"}});
-            }
-            self.json["responses"][status.to_string()] =
-                json!({"$ref": format!("#/components/responses/{name}")});
-        }
-        self
-    }
-
-    /// Adds the schemas of `T` and of its fields to the document, and returns a reference to `T`.
-    fn register_schema<T: ToSchema>(&mut self) -> Value {
-        let mut schemas = vec![(T::name().into_owned(), T::schema())];
-        T::schemas(&mut schemas);
-        for (name, schema) in schemas {
-            self.schemas[name] = json!(schema);
-        }
-        build_reference(&T::name())
-    }
-}
-
-fn describe_json(schema: Value) -> Value {
-    json!({"application/json": {"schema": schema}})
-}
-
-fn describe_error(status: u16) -> (&'static str, &'static str) {
-    match status {
-        400 => ("Invalid", "The request is invalid. The message names the field and the value."),
-        401 => ("Unauthorized", "The key is missing, wrong or revoked."),
-        403 => ("Forbidden", "The request is outside the key's role or scope."),
-        404 => ("NotFound", "The path names nothing that exists."),
-        409 => (
-            "Conflict",
-            "The `Idempotency-Key` belongs to another request or has an invalid time, or the token \
-             lacks the parts of `error.shard_ids`.",
-        ),
-        410 => ("SessionWriteLost", "No member holds a write of the session. Use the new `token`."),
-        412 => ("PreconditionFailed", "The memory is absent or has another `etag`."),
-        413 => ("BodyTooLarge", "The body exceeds the size limit."),
-        421 => ("WrongShard", "The assistants belong to the other `shards`."),
-        422 => ("EmbeddingMismatch", "Built-in and client embeddings were mixed."),
-        428 => ("PreconditionRequired", "The body needs an `etag` in `If-Match`."),
-        429 => ("Overloaded", "Nothing was written. Retry later or on another replica."),
-        503 => ("Unavailable", "Nothing was written. Retry later or on another replica."),
-        504 => ("Unknown", "The write may be committed. Retry with the same `Idempotency-Key`."),
-        _ => unreachable!("status {status} has no description"),
     }
 }
