@@ -89,6 +89,11 @@ pub trait Host: Send + Sync {
     fn is_channel_congested(&self, _link: Link, _channel: Channel) -> bool {
         false
     }
+    /// Returns the total time for which clients' requests have been queueing for the CPU or the
+    /// disk. It never decreases. While it rises, backlogs are shipped more slowly.
+    fn get_congested_duration(&self) -> Duration {
+        Duration::ZERO
+    }
     /// Receives what the host of a peer sent as `Message::Call`.
     fn handle_call(&self, _link: Link, _call: Call) {}
     /// Closes both channels. The host then establishes a new link to the same peer.

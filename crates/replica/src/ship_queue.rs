@@ -1,4 +1,5 @@
-//! Orders the log reads for peers, so that the streams of one link share one pass over the log.
+//! Orders the log reads for peers, so that the streams of one link share one pass over the log,
+//! and backlogs yield to this replica's clients.
 //!
 //! The log interleaves the origins, so each stream reads the frames of all of them. The page cache
 //! serves those reads only while the streams are close to each other (journal/heal-costs.md).
@@ -6,9 +7,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use recallstore_model::{Incarnation, LogPosition};
-use recallstore_replication::{Link, LogRead, RepairRequest};
+use recallstore_model::{Incarnation, LogPosition, Sequence};
+use recallstore_replication::{FrameSpan, Link, LogRead, RepairRequest};
 use recallstore_storage::LogRange;
+
+use crate::ship_pacer::ShipPacer;
+use crate::store::snapshot::Snapshot;
 
 /// A repair request is dropped above this queue length; its sender retries.
 const MAX_JOB_COUNT: usize = 4096;
@@ -16,26 +20,68 @@ const MAX_JOB_COUNT: usize = 4096;
 const MAX_LEAD_BYTES: u64 = 8 << 20;
 /// A delayed stream still reads once in this time, so that its receiver detects no stall.
 const MAX_READ_DELAY: Duration = Duration::from_millis(100);
+/// The size of that read while the pacer allows none.
+const KEEPALIVE_READ_BYTES: usize = 32 << 10;
 /// A stream that has not read for this long has ended or is blocked, and delays no other.
 const CURSOR_LIFETIME: Duration = Duration::from_secs(1);
+/// A stream is a backlog while it is further from the log's end. Writes may wait for a nearer one.
+const MIN_BACKLOG_BYTES: u64 = 32 << 20;
+/// A backlog is sent at least this many times as fast as its origin grows, so that it always ends.
+const MIN_CATCH_UP_FACTOR: u64 = 2;
 
 pub(crate) enum ShipJob {
     Stream(LogRead),
     Repair(Link, RepairRequest),
 }
 
-/// The state of a stream after its last read.
-struct Cursor {
+/// The result of a read after which its stream has further frames.
+#[derive(Clone, Copy)]
+pub(crate) struct StreamProgress {
     /// From the stream's next frame to the end of the log.
     unread: LogRange,
-    read_at: Duration,
+    /// The origin's last sequence in the log.
+    durable: Sequence,
+    entry_count: u64,
+    byte_count: u64,
 }
 
-/// Invariant: only streams of the same link delay a read, and for at most `MAX_READ_DELAY`.
+impl StreamProgress {
+    /// Returns `None` if `span` ends with the last frame of its origin in `snapshot`.
+    pub fn new(snapshot: &Snapshot, span: &FrameSpan) -> Option<Self> {
+        Some(Self {
+            unread: snapshot.locate_unread_frames(span)?,
+            durable: snapshot.watermark.get(span.origin().incarnation),
+            entry_count: span.last().0 - span.first().0 + 1,
+            byte_count: span.byte_count(),
+        })
+    }
+
+    fn is_backlog(&self) -> bool {
+        self.unread.end - self.unread.start > MIN_BACKLOG_BYTES
+    }
+}
+
+/// The state of a stream after its last read.
+struct Cursor {
+    progress: StreamProgress,
+    read_at: Duration,
+    /// The entries by which the stream is behind `MIN_CATCH_UP_FACTOR`.
+    overdue_count: u64,
+}
+
+impl Cursor {
+    fn is_paced(&self) -> bool {
+        self.progress.is_backlog() && self.overdue_count == 0
+    }
+}
+
+/// Invariant: only the pacer and the streams of the same link delay a read, and for at most
+/// `MAX_READ_DELAY`.
 #[derive(Default)]
 pub(crate) struct ShipQueue {
     jobs: VecDeque<ShipJob>,
     cursors: BTreeMap<(Link, Incarnation), Cursor>,
+    pacer: ShipPacer,
     /// The earliest end of a delay that `take_job` has applied.
     wake_at: Option<Duration>,
 }
@@ -69,18 +115,39 @@ impl ShipQueue {
                     continue;
                 }
             }
-            return self.jobs.remove(index);
+            let mut job = self.jobs.remove(index)?;
+            if let ShipJob::Stream(read) = &mut job
+                && self.find_cursor(read).is_some_and(Cursor::is_paced)
+                && now < self.pacer.get_next_read_time()
+            {
+                read.max_bytes = read.max_bytes.min(KEEPALIVE_READ_BYTES);
+            }
+            return Some(job);
         }
         None
     }
 
-    /// Records the end of `read`. `unread` is `None` if it failed or its origin has no more frames.
-    pub fn finish_read(&mut self, read: &LogRead, unread: Option<LogRange>, now: Duration) {
+    /// Records the end of `read`. `progress` is `None` if it failed or its origin has no more
+    /// frames. `congested_duration` is `Host::get_congested_duration`.
+    pub fn finish_read(
+        &mut self,
+        read: &LogRead,
+        progress: Option<StreamProgress>,
+        congested_duration: Duration,
+        now: Duration,
+    ) {
         let key = (read.link, read.stream.origin.incarnation);
-        match unread {
-            Some(unread) => self.cursors.insert(key, Cursor { unread, read_at: now }),
-            None => self.cursors.remove(&key),
-        };
+        let previous = self.cursors.remove(&key);
+        let Some(progress) = progress else { return };
+        if progress.is_backlog() {
+            self.pacer.record_read(progress.byte_count, congested_duration, now);
+        }
+        let required_count = previous.map_or(0, |previous| {
+            let added_count = progress.durable.0.saturating_sub(previous.progress.durable.0);
+            previous.overdue_count.saturating_add(added_count.saturating_mul(MIN_CATCH_UP_FACTOR))
+        });
+        let overdue_count = required_count.saturating_sub(progress.entry_count);
+        self.cursors.insert(key, Cursor { progress, read_at: now, overdue_count });
     }
 
     /// Returns the monotonic time at which a delayed read needs a tick.
@@ -93,27 +160,40 @@ impl ShipQueue {
         self.wake_at.take_if(|wake_at| *wake_at <= now).is_some()
     }
 
-    /// Returns the time until which `read` waits for the last stream of its link, if it does.
+    fn find_cursor(&self, read: &LogRead) -> Option<&Cursor> {
+        self.cursors.get(&(read.link, read.stream.origin.incarnation))
+    }
+
+    /// Returns the time until which `read` waits for the last stream of its link or for the pacer.
     fn find_delay_end(&self, read: &LogRead) -> Option<Duration> {
-        let cursor = self.cursors.get(&(read.link, read.stream.origin.incarnation))?;
+        let cursor = self.find_cursor(read)?;
         let link_cursors = self.cursors.iter().filter(|((link, _), _)| *link == read.link);
-        let last: LogPosition = link_cursors.map(|(_, other)| other.unread.start).min()?;
-        let LogRange { start, end } = cursor.unread;
+        let last: LogPosition = link_cursors.map(|(_, other)| other.progress.unread.start).min()?;
+        let LogRange { start, end } = cursor.progress.unread;
+        let latest_at = cursor.read_at + MAX_READ_DELAY;
         // A stream that is nearer to the log's end continues, because writes may wait for its copy.
-        (MAX_LEAD_BYTES..end - start)
-            .contains(&(start - last))
-            .then_some(cursor.read_at + MAX_READ_DELAY)
+        if (MAX_LEAD_BYTES..end - start).contains(&(start - last)) {
+            return Some(latest_at);
+        }
+        cursor.is_paced().then(|| latest_at.min(self.pacer.get_next_read_time()))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use recallstore_model::{Origin, Sequence};
+    use recallstore_model::Origin;
     use recallstore_replication::{Channel, Stream};
 
     use super::*;
 
     const LOG_END_MIB: u64 = 1000;
+
+    /// Describes a read of 500 entries that has reached `position_mib`.
+    fn build_progress(position_mib: u64, durable: u64) -> StreamProgress {
+        let [start, end] = [position_mib, LOG_END_MIB].map(|mib| LogPosition(mib << 20));
+        let (unread, durable) = (LogRange { start, end }, Sequence(durable));
+        StreamProgress { unread, durable, entry_count: 500, byte_count: 1 << 20 }
+    }
 
     /// Each stream has a link id and the position in MiB that it reached at time zero. Returns a
     /// queue with the next read of each, whose stream number is its index.
@@ -130,8 +210,8 @@ mod tests {
                 after: Sequence(0),
                 max_bytes: 1 << 20,
             };
-            let [start, end] = [position_mib, LOG_END_MIB].map(|mib| LogPosition(mib << 20));
-            queue.finish_read(&read, Some(LogRange { start, end }), Duration::ZERO);
+            let progress = build_progress(position_mib, 0);
+            queue.finish_read(&read, Some(progress), Duration::ZERO, Duration::ZERO);
             queue.push_read(read);
         }
         queue
@@ -162,7 +242,7 @@ mod tests {
         let Some(ShipJob::Stream(last)) = queue.take_job(|_| false, Duration::ZERO) else {
             panic!("the last stream is never delayed");
         };
-        queue.finish_read(&last, None, Duration::ZERO);
+        queue.finish_read(&last, None, Duration::ZERO, Duration::ZERO);
         assert_eq!(take_stream_numbers(&mut queue, Duration::ZERO), [0]);
     }
 
@@ -170,5 +250,33 @@ mod tests {
     fn another_link_or_a_stream_near_the_end_of_the_log_is_not_delayed() {
         let mut queue = build_queue(&[(2, 100), (1, LOG_END_MIB - 100), (1, 10)]);
         assert_eq!(take_stream_numbers(&mut queue, Duration::ZERO), [0, 1, 2]);
+    }
+
+    /// Counts the reads of one stream in 10 s, of which each takes 1 ms.
+    fn count_reads(position_mib: u64, is_congested: bool, new_entries_per_ms: u64) -> usize {
+        let mut queue = build_queue(&[(1, position_mib)]);
+        let try_read = |time_ms: u64| {
+            let now = Duration::from_millis(time_ms);
+            let ShipJob::Stream(read) = queue.take_job(|_| false, now)? else { return None };
+            let progress = build_progress(position_mib, time_ms * new_entries_per_ms);
+            queue.finish_read(&read, Some(progress), now * u32::from(is_congested), now);
+            queue.push_read(read);
+            Some(())
+        };
+        (0..10_000).filter_map(try_read).count()
+    }
+
+    #[test]
+    fn only_a_backlog_on_a_congested_source_is_paced() {
+        assert_eq!(count_reads(10, false, 0), 10_000);
+        assert_eq!(count_reads(LOG_END_MIB - 10, true, 0), 10_000);
+        // The stream still reads once in each `MAX_READ_DELAY`.
+        assert!((100..350).contains(&count_reads(10, true, 0)));
+    }
+
+    #[test]
+    fn a_paced_backlog_is_sent_twice_as_fast_as_its_origin_grows() {
+        let expected_count = 2 * 10_000 * 50 / 500;
+        assert!(count_reads(10, true, 50).abs_diff(expected_count) < expected_count / 8);
     }
 }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use recallstore_model::{ErrorCode, StoreError};
 
+use crate::admission::congestion::CONGESTION;
 use crate::admission::fair_semaphore::{FairLimits, FairPermit, FairSemaphore, Shares};
 use crate::admission::tenant::Tenant;
 use crate::http::ApiResult;
@@ -88,6 +89,7 @@ impl DiskAdmission {
     }
 
     fn record_latency(&'static self, latency: Duration) {
+        CONGESTION.record_wait(latency);
         let mut state = self.state.lock();
         state.limit.record_latency(latency);
         let added_count = state.limit.value.saturating_sub(state.permit_count);
@@ -121,6 +123,7 @@ impl DiskAdmission {
         }
         let result = self.permits.acquire(tenant, 1).await;
         let (mut state, now) = (self.state.lock(), Instant::now());
+        CONGESTION.record_wait(now - started_at);
         if now - started_at > TARGET_LATENCY {
             state.last_long_wait_at = Some(now);
         }

@@ -1,5 +1,6 @@
 //! Divides memory, threads and disk reads among requests and tenants.
 
+pub(crate) mod congestion;
 #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
 pub(crate) mod disk_admission;
 pub(crate) mod fair_semaphore;

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use recallstore_model::{ErrorCode, StoreError};
 
+use crate::admission::congestion::CONGESTION;
 use crate::admission::tenant::Tenant;
 
 const MAX_DELAY: Duration = Duration::from_millis(50);
@@ -140,6 +141,7 @@ pub(crate) fn check_delay_before_disk_read(tenant: Tenant) -> Result<(), StoreEr
 
 fn check_admission(admit: impl FnOnce(&mut QueueState) -> bool) -> Result<(), StoreError> {
     QUEUE.with_borrow_mut(|queue| {
+        CONGESTION.record_wait(queue.delay);
         if admit(queue) {
             return Ok(());
         }
