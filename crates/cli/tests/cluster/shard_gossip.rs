@@ -127,6 +127,36 @@ fn a_shard_that_was_down_as_a_whole_never_accepts_a_key_that_was_revoked_meanwhi
     });
 }
 
+/// A resumed shard once asked only one ready replica, which had missed the revocation too.
+#[test]
+fn a_paused_shard_learns_of_a_revocation_that_the_nearest_ready_shard_has_missed() {
+    let cluster = configure_cluster(1, 2).with_shard_boundaries(&["h", "p"]).with_proxies();
+    let cluster = cluster.start().unwrap();
+    let shard_ids = ["r1-1", "r1-2", "r1-3"].map(|name| {
+        let status = cluster[name].send_empty("GET /v1/status").expect_ok();
+        get_string(&status, "shard_id").to_owned()
+    });
+    let [revoking_id, uninformed_id, paused_id] = shard_ids.each_ref().map(String::as_str);
+    let (key, paused) = (create_key(&cluster["r1-1"]), cluster.select_replicas(paused_id));
+    paused.iter().for_each(|replica| replica.pause());
+    cluster.partition_links(revoking_id, uninformed_id);
+    // The open connections fail meanwhile, so that the push cannot wait in a socket.
+    std::thread::sleep(Duration::from_secs(3));
+    let receipt = revoke_key(&cluster["r1-1"], &key);
+    assert_eq!(receipt["pending_shards"].as_array().unwrap().len(), 2);
+    // The push waits 2 s for each member.
+    std::thread::sleep(Duration::from_secs(4));
+    cluster.set_delay(revoking_id, paused_id, Duration::from_millis(80));
+    assert_eq!(try_key(cluster.select_replicas(uninformed_id)[0], &key), 200);
+
+    paused.iter().for_each(|replica| replica.resume());
+    wait_until("the key is refused", || {
+        let statuses = Vec::from_iter(paused.iter().map(|replica| try_key(replica, &key)));
+        assert!(!statuses.contains(&200), "{statuses:?}");
+        statuses == [401, 401]
+    });
+}
+
 #[test]
 fn a_revocation_arrives_before_readiness_even_if_no_replica_of_its_shard_is_ready() {
     let cluster = start_two_shards();

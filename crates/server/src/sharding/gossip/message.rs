@@ -40,4 +40,6 @@ pub(super) struct Comparison {
     pub bucket_digests: Vec<u64>,
     /// False if the sender is not ready or may lack a revocation. It then supplies only revocations.
     pub has_current_keys: bool,
+    /// Whether the sender has caught up with its own shard, and waits only for the others.
+    pub is_awaiting_exchange: bool,
 }

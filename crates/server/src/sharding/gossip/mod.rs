@@ -9,23 +9,20 @@ mod map_fetch;
 mod message;
 mod name_reservations;
 mod partners;
+mod readiness_exchange;
 mod responder;
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
-use itertools::Itertools;
 use parking_lot::Mutex;
-use recallstore_model::{Member, ShardRecord};
+use recallstore_model::Member;
 use recallstore_replica::{KEY_BUCKET_COUNT, KeyCopy, Replica};
 use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::key_push::PushQueue;
 pub(crate) use self::map_fetch::MapFetcher;
@@ -41,13 +38,6 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// With 300,000 keys, a call then has 60 KB of summaries, and its response up to 500 KB of keys.
 const BUCKETS_PER_CALL: usize = 16;
-/// How long a starting replica looks for a ready one. After that it may be cut off, and must serve.
-const READY_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
-/// The interval between the calls of that search, and at which a replica checks whether it is due.
-const READY_SEARCH_INTERVAL: Duration = Duration::from_millis(25);
-/// The interval at which a ready replica checks whether it is catching up again. Only a longer
-/// pause causes that, so the check is due as soon as the process resumes.
-const READY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) struct Gossip {
@@ -111,77 +101,6 @@ impl Gossip {
             }
             sleep_until(next_round_at).await;
         }
-    }
-
-    /// Gives the replica the keys and the time of a ready replica whenever its readiness waits for that.
-    async fn run_readiness_exchanges(&'static self) {
-        loop {
-            if self.replica.check_ready().is_ok() {
-                sleep(READY_CHECK_INTERVAL).await;
-                continue;
-            }
-            if self.replica.peer_path().is_awaiting_shard_exchange() {
-                if !self.exchange_with_ready_replica().await {
-                    tracing::info!("no replica of any shard is ready to supply keys and the time");
-                }
-                self.replica.peer_path().finish_shard_exchange();
-            }
-            sleep(READY_SEARCH_INTERVAL).await;
-        }
-    }
-
-    /// Returns whether it has succeeded. A transfer from a ready replica outlasts the timeout.
-    ///
-    /// It also takes the revocations of the others, because all shards may be starting at once.
-    async fn exchange_with_ready_replica(&'static self) -> bool {
-        let deadline = Instant::now() + READY_SEARCH_TIMEOUT;
-        let members = self.list_search_order();
-        let (mut candidates, mut calls) = (members.iter().cycle(), FuturesUnordered::new());
-        let (mut next_call_at, mut pulled_digests) = (Instant::now(), HashSet::new());
-        loop {
-            tokio::select! {
-                biased;
-                Some((member, result)) = calls.next() => {
-                    let Ok(Comparison { digests, bucket_digests, has_current_keys, .. }) = result else {
-                        continue;
-                    };
-                    let pull = self.pull_keys(member, &bucket_digests);
-                    if has_current_keys {
-                        if pull.await.is_ok() {
-                            return true;
-                        }
-                    } else if pulled_digests.insert(digests.key_digest) {
-                        _ = timeout_at(deadline, pull).await;
-                    }
-                }
-                () = sleep_until(deadline) => return false,
-                () = sleep_until(next_call_at) => {
-                    next_call_at = Instant::now() + READY_SEARCH_INTERVAL;
-                    let compare = |member| async move { (member, self.compare_digests(member).await) };
-                    calls.extend(candidates.next().map(compare));
-                }
-            }
-        }
-    }
-
-    /// Returns the other members of all shards. It takes them in turn from four shuffled groups, so
-    /// that neither a partition nor the restart of one shard or region hides the ready ones.
-    fn list_search_order(&self) -> Vec<Member> {
-        let (view, own_name) = (self.shards.load_view(), self.replica.config().origin.replica);
-        let list_group = |is_own_shard: bool, is_own_region: bool| {
-            let is_selected =
-                |record: &&ShardRecord| (record.id == view.own_record().id) == is_own_shard;
-            let members =
-                view.map.records().iter().filter(is_selected).flat_map(|record| &record.members);
-            let mut group = Vec::from_iter(members.filter(|member| {
-                (member.region == self.region) == is_own_region && member.name != own_name
-            }));
-            fastrand::shuffle(&mut group);
-            group.into_iter()
-        };
-        let other_shards = list_group(false, true).interleave(list_group(false, false));
-        let own_shard = list_group(true, true).interleave(list_group(true, false));
-        other_shards.interleave(own_shard).cloned().collect()
     }
 
     fn build_digests(&self) -> Digests {

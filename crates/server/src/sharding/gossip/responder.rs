@@ -60,6 +60,7 @@ impl Gossip {
         self.replica.peer_path().handle_version_report(caller.version_clock);
         // Checked first, so that the digests are those of current keys.
         let has_current_keys = self.replica.keys().check_keys_current().is_ok();
+        let is_awaiting_exchange = self.replica.peer_path().is_awaiting_shard_exchange();
         let digests = self.build_digests();
         let (mut records, mut bucket_digests) = (Vec::new(), Vec::new());
         if digests.map_digest != caller.map_digest {
@@ -68,7 +69,7 @@ impl Gossip {
         if digests.key_digest != caller.key_digest {
             bucket_digests = self.replica.keys().load_key_table().get_bucket_digests().to_vec();
         }
-        Comparison { digests, records, bucket_digests, has_current_keys }
+        Comparison { digests, records, bucket_digests, has_current_keys, is_awaiting_exchange }
     }
 }
 
