@@ -9,13 +9,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use futures_util::StreamExt;
 use futures_util::future::try_join_all;
+use futures_util::stream::FuturesUnordered;
 use tokio::net::TcpStream;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep_until, timeout};
 
 /// Applies to each address, so that one which drops packets does not hide the others.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The kernel repeats a lost SYN only after 1 s, for which a healed link would stay unused.
+const ATTEMPT_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
 
 type LookupResult = io::Result<Vec<SocketAddr>>;
@@ -51,8 +55,8 @@ impl Connector {
         self.refresh_addresses().await?;
         let mut failure = anyhow!("the name has no address");
         for &address in &self.addresses {
-            let sockets = try_join_all([address; N].map(TcpStream::connect));
-            match timeout(CONNECT_TIMEOUT, sockets).await {
+            let connect = || try_join_all([address; N].map(TcpStream::connect));
+            match timeout(CONNECT_TIMEOUT, race_attempts(connect)).await {
                 Ok(Ok(sockets)) => {
                     self.last_connected_address = Some(address);
                     return Ok(sockets.try_into().expect("there are N sockets"));
@@ -99,6 +103,17 @@ impl Connector {
     }
 }
 
+/// Starts an attempt in each `ATTEMPT_INTERVAL`, and returns the result of the first that ends.
+async fn race_attempts<F: Future>(start_attempt: impl Fn() -> F) -> F::Output {
+    let mut attempts = FuturesUnordered::new();
+    loop {
+        attempts.push(start_attempt());
+        if let Ok(Some(result)) = timeout(ATTEMPT_INTERVAL, attempts.next()).await {
+            return result;
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::net::TcpListener;
@@ -139,6 +154,18 @@ mod tests {
             }
             assert_eq!(connect_once(&mut connector).await, expected);
         }
+    }
+
+    #[tokio::test]
+    async fn a_later_attempt_replaces_one_without_an_answer() {
+        let attempt_count = AtomicU32::new(0);
+        let start_attempt = || async {
+            match attempt_count.fetch_add(1, Ordering::Relaxed) {
+                0 => std::future::pending().await,
+                index => index,
+            }
+        };
+        assert_eq!(race_attempts(start_attempt).await, 1);
     }
 
     #[tokio::test]

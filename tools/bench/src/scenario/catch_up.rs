@@ -24,6 +24,9 @@ pub struct CatchUpOptions {
     /// Memories that are written while the last region is cut off
     #[arg(long = "backlog", value_name = "COUNT", default_value = "450000")]
     backlog_count: NonZero<u64>,
+    /// Bandwidth that the links between each other region and the last one share [default: unlimited]
+    #[arg(long, value_name = "MB")]
+    link_mb_per_second: Option<NonZero<u64>>,
     /// What the last replica loses afterwards, as in the restart command
     #[arg(long = "then-lose", value_name = "LOSS,...", value_delimiter = ',')]
     losses: Vec<Loss>,
@@ -46,6 +49,11 @@ pub fn run_catch_up(
     for sender in &cluster.replicas()[..sender_count] {
         let data_directory = sender.read_config()["data_directory"].clone().try_into::<String>()?;
         evict_page_cache(&sender.directory.join(data_directory).join("log"))?;
+    }
+    if let Some(megabytes) = options.link_mb_per_second {
+        for sender in &cluster.replicas()[..sender_count] {
+            cluster.limit_bandwidth(&sender.region, &receiver.region, megabytes.get() * 1_000_000);
+        }
     }
     job.measure_during(Duration::ZERO, || measure_heal(cluster, sender_count))?;
 
