@@ -19,6 +19,7 @@ mod memory;
 pub mod message;
 mod parse;
 mod read;
+mod read_fields;
 mod record;
 mod render;
 pub mod routing;
@@ -49,9 +50,10 @@ pub use memory::{EntryId, FieldSources, LogEntry, Memory};
 pub use parse::parse_object;
 pub use read::{
     AssistantSelection, AssistantsResponse, CountRequest, CountResponse, DEFAULT_K, DEFAULT_LIMIT,
-    GetResponse, ListOrder, ListRequest, ListResponse, LogResponse, ReadFields, SearchRequest,
-    SearchResponse, TraceResponse, Watermark,
+    GetResponse, ListOrder, ListRequest, ListResponse, LogResponse, SearchRequest, SearchResponse,
+    TraceResponse,
 };
+pub use read_fields::{ReadFields, Watermark};
 pub use recallstore_model::ImportOutcome;
 pub use recallstore_model::SplitPhase as ShardPhase;
 pub use record::MemoryRecord;

@@ -4,7 +4,7 @@ use http::{Method, StatusCode};
 use recallstore_api::ActivityResponse;
 
 use crate::call::dispatch_request;
-use crate::client::parse_body;
+use crate::error::parse_body;
 use crate::request::Request;
 use crate::{Client, Error};
 

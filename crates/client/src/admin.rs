@@ -12,13 +12,14 @@ use recallstore_api::{
 use recallstore_model::{Origin, Sequence};
 use serde::de::DeserializeOwned;
 
-use crate::ShardId;
-use crate::client::{Cluster, RoutingHeaders, parse_body};
+use crate::call::dispatch_request;
+use crate::cluster::{Cluster, RoutingHeaders};
 use crate::endpoint::Endpoint;
+use crate::error::parse_body;
 use crate::members::MEMBERS_PATH;
 use crate::request::Request;
 use crate::shards::{SHARDS_PATH, build_split_request};
-use crate::{Error, Failure};
+use crate::{Client, Error, Failure, ShardId};
 
 const CLUSTER_AUDIT_PATH: &str = "/v1/cluster/audit";
 
@@ -26,6 +27,20 @@ const CLUSTER_AUDIT_PATH: &str = "/v1/cluster/audit";
 pub struct ReplicaClient {
     cluster: Arc<Cluster>,
     endpoint: Arc<Endpoint>,
+}
+
+impl Client {
+    /// Returns the status of the first replica that answers.
+    pub async fn get_status(&self) -> Result<StatusResponse, Error> {
+        let body: Bytes = dispatch_request(self, &Request::for_status()).await?;
+        parse_body(StatusCode::OK, &body).map_err(Error::Unavailable)
+    }
+
+    /// Returns a handle for each URL, in the order given to [`Self::new`].
+    pub fn list_replicas(&self) -> Vec<ReplicaClient> {
+        let endpoints = self.cluster.configured.endpoints.iter().cloned();
+        endpoints.map(|endpoint| ReplicaClient::new(Arc::clone(&self.cluster), endpoint)).collect()
+    }
 }
 
 impl ReplicaClient {

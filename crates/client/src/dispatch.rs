@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::body::FromBody;
 use crate::budget::AttemptReason;
-use crate::client::{Cluster, RoutingHeaders};
+use crate::cluster::{Cluster, RoutingHeaders};
 use crate::endpoint::{Endpoint, FailedAttempt};
 use crate::health::{ATTEMPT_TIMEOUT, HedgeDecision};
 use crate::replica_set::ReplicaSet;

@@ -12,9 +12,9 @@ use recallstore_model::ErrorCode;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout};
 
-use crate::client::parse_body;
 use crate::concurrency::ConcurrencyLimit;
 use crate::connection::{Authorities, Connection, ConnectionPool, ResponseBody};
+use crate::error::parse_body;
 use crate::health::{ATTEMPT_TIMEOUT, Health, RequestClass};
 use crate::routing::compute_percentile;
 use crate::{ClientOptions, Error, Failure};

@@ -3,8 +3,10 @@
 use std::io;
 use std::time::Duration;
 
+use http::StatusCode;
 use recallstore_api::ErrorDetail;
 use recallstore_model::{ErrorCode, StoreError};
+use serde::de::DeserializeOwned;
 
 /// A failed request. Only after [`Error::Unknown`] can anything have been written.
 #[derive(Debug, thiserror::Error)]
@@ -95,4 +97,14 @@ impl Failure {
     pub(crate) fn is_retryable(&self) -> bool {
         self.error_code().is_none_or(ErrorCode::is_retryable)
     }
+}
+
+pub(crate) fn parse_body<T: DeserializeOwned>(
+    status: StatusCode,
+    body: &[u8],
+) -> Result<T, Failure> {
+    let build_failure = |cause| Failure::InvalidResponse { status: status.as_u16(), cause };
+    // One UTF-8 validation of the body is faster than one for each string in it.
+    let json = str::from_utf8(body).map_err(|error| build_failure(error.to_string()))?;
+    serde_json::from_str(json).map_err(|error| build_failure(error.to_string()))
 }

@@ -8,7 +8,7 @@ use recallstore_api::{ExportHeader, ExportRequest, Memory};
 use tokio::time::{Instant, timeout};
 
 use crate::body::OpenBody;
-use crate::client::parse_body;
+use crate::error::parse_body;
 use crate::health::RequestClass;
 use crate::request::Request;
 use crate::{Error, Failure, Session};

@@ -9,6 +9,7 @@ mod budget;
 mod call;
 mod client;
 mod clock;
+mod cluster;
 mod concurrency;
 mod connection;
 mod dispatch;
@@ -19,6 +20,7 @@ mod health;
 mod keys;
 mod losses;
 mod members;
+mod options;
 mod replica_set;
 mod request;
 mod session;
@@ -30,9 +32,10 @@ mod unresolved;
 
 pub use admin::ReplicaClient;
 pub use attempt_counts::{AttemptCounts, AttemptKind};
-pub use client::{Client, ClientOptions};
+pub use client::Client;
 pub use error::{Error, Failure, UnknownOutcome};
 pub use export::ExportPage;
+pub use options::ClientOptions;
 pub use recallstore_api as api;
 use recallstore_api::routing;
 pub use recallstore_model::{

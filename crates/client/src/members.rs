@@ -9,7 +9,7 @@ use recallstore_model::ReplicaName;
 use serde::de::DeserializeOwned;
 
 use crate::call::dispatch_request;
-use crate::client::parse_body;
+use crate::error::parse_body;
 use crate::request::Request;
 use crate::target::Target;
 use crate::{Client, Error, WriteOptions};

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use crate::attempts::{LatestKeyTimestamp, advance_key_timestamp, generate_key};
 use crate::body::FromBody;
 use crate::call::{dispatch_in_call, dispatch_request, refresh_server_time};
-use crate::client::parse_body;
+use crate::error::parse_body;
 use crate::request::Request;
 use crate::shard_router::RoutingKey;
 use crate::target::Target;
@@ -34,6 +34,17 @@ pub struct Session {
     token: SessionToken,
     key_timestamp: LatestKeyTimestamp,
     request_id: Option<HeaderValue>,
+}
+
+impl Client {
+    pub fn create_session(&self) -> Session {
+        self.resume_session(SessionToken::default())
+    }
+
+    /// Returns a session that reads and advances `token`.
+    pub fn resume_session(&self, token: SessionToken) -> Session {
+        Session::new(self.clone(), token)
+    }
 }
 
 impl Session {

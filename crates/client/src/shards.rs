@@ -8,7 +8,7 @@ use recallstore_api::{ShardsResponse, SplitRequest, SplitResponse};
 use tokio::time::Instant;
 
 use crate::call::dispatch_request;
-use crate::client::parse_body;
+use crate::error::parse_body;
 use crate::replica_set::ReplicaSet;
 use crate::request::Request;
 use crate::shard_router::RoutingKey;

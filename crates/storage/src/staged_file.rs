@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use recallstore_model::LogPosition;
 
-use crate::volume::{FILE_HEADER_BYTES, parse_file_name};
+use crate::file_names::parse_file_name;
+use crate::volume::FILE_HEADER_BYTES;
 use crate::{CachePolicy, Directory, File, LogRange, StorageError, StorageResult, Volume};
 
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";

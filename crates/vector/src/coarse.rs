@@ -21,6 +21,7 @@ use crate::code::{CodeFactors, ROUNDING_OFFSET};
 use crate::kernel::Kernel;
 use crate::lanes::sum_lanes;
 use crate::rotation::BLOCK_LENGTH;
+use crate::tile::{CoarseLine, QueryLine, TILE_LENGTH};
 
 const ROUNDING_MARGIN: f32 = 1.0 / 1024.0;
 const LANE_COUNT: usize = 16;
@@ -29,18 +30,7 @@ const CENTER_LEVEL: f32 = 7.5;
 /// About the product of DRAM latency and one core's bandwidth.
 const PREFETCH_LINE_COUNT: usize = 64;
 
-/// The vectors whose codes are interleaved, so that a scan needs no sum across SIMD lanes.
-pub(crate) const TILE_LENGTH: usize = 16;
 const COMPONENTS_PER_LINE: usize = 8;
-
-/// Eight components of each vector of a tile. Byte `i` of a vector has the level of component `i`
-/// in its low half, and that of component `i + 4` in its high half.
-#[derive(Clone, Copy, Default)]
-#[repr(C, align(64))]
-pub(crate) struct CoarseLine(pub [[u8; 4]; TILE_LENGTH]);
-
-/// The query's components for the low and the high halves of a line. The bytes are i8 values.
-pub(crate) type QueryLine = [[u8; 4]; 2];
 
 /// The coarse codes of one group of vectors, relative to the group's mean.
 pub struct CoarseCodes {

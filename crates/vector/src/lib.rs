@@ -14,6 +14,7 @@ mod prefetch;
 mod query;
 mod rotation;
 mod score;
+mod tile;
 
 pub use coarse::{CoarseCodes, CoarseQuery};
 pub use code::{CodeFactors, get_code_bytes};

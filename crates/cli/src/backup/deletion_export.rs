@@ -1,6 +1,7 @@
 //! `backup export-deletions`.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs;
+use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
@@ -9,7 +10,6 @@ use recallstore_client::ReplicaClient;
 use recallstore_model::{DateTime, Entry, ShardId, VersionVector};
 use serde_json::json;
 
-use super::DIRECTORY_MODE;
 use super::archive::{ArchiveKind, ArchiveReader, ArchiveWriter, Header};
 use super::deletions::{
     DeletionEncoder, derive_copy_incarnation, is_exported_loss_record, is_same_cluster,
@@ -17,7 +17,7 @@ use super::deletions::{
 };
 use super::download::{Download, SourceArguments, retry_after_repairs};
 use super::erases::LatestErases;
-use super::set::{BackupSet, build_file_path};
+use super::set::{BackupSet, DIRECTORY_MODE, build_file_path};
 use crate::output::{print_diagnostic, print_json, print_line};
 use crate::shard_selection::ShardClient;
 

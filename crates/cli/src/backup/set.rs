@@ -12,6 +12,9 @@ use recallstore_model::{DateTime, Member, Shard, ShardId, ShardMap, ShardRecord}
 use super::archive::{ArchiveKind, ArchiveReader};
 use super::deletions::{is_same_cluster, open_deletions};
 
+/// The files in a directory of backups or deletions have mode 0600 too.
+pub(super) const DIRECTORY_MODE: u32 = 0o700;
+
 /// The backup of one shard. It is opened again for each use, because its header lists every key.
 pub struct ShardBackup {
     pub shard: Shard,

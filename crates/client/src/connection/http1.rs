@@ -18,7 +18,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::connector::Stream;
-use super::{IDLE_TIMEOUT, TransportError};
+use super::shared::IDLE_TIMEOUT;
+use super::transport_error::TransportError;
 
 pub(crate) struct Http1Connection {
     sender: http1::SendRequest<Full<Bytes>>,

@@ -8,8 +8,8 @@ use h2::client::SendRequest;
 use h2::{Reason, RecvStream};
 use http::{Request, Response, header};
 
-use super::TransportError;
 use super::connector::Stream;
+use super::transport_error::TransportError;
 
 /// The windows let a large response cross regions in one round trip.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;

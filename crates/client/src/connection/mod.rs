@@ -5,6 +5,7 @@ mod connector;
 mod http1;
 mod http2;
 mod shared;
+mod transport_error;
 
 use std::io;
 use std::sync::Arc;
@@ -16,21 +17,21 @@ use http::{HeaderValue, Uri, header};
 use hyper::body::Incoming;
 use parking_lot::Mutex;
 use recallstore_api::message::{Request, ResponseHead};
-use recallstore_framed::{PREFACE, SendError};
+use recallstore_framed::PREFACE;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 
 use self::base_url::BaseUrl;
-pub(crate) use self::connector::Authorities;
 use self::connector::{Connector, Protocol, Stream};
 use self::http1::{Http1Connection, Http1Pool};
 use self::http2::Http2Sender;
 use self::shared::{ConnectResult, Sender, SharedPool, StreamSlot};
+use self::transport_error::TransportError;
 use crate::token::split_token_header;
 use crate::{ClientOptions, Error, Failure};
 
-/// Shorter than the idle timeouts of common load balancers and NAT gateways.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+pub(crate) use self::connector::Authorities;
+
 /// Later requests join a shared connection that is being opened, so TCP's own backoff would delay
 /// them long after a partition has healed.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
@@ -54,24 +55,6 @@ pub(crate) enum ResponseBody {
     Http1 { frames: Incoming, connection: Http1Connection },
     Http2 { frames: h2::RecvStream, _slot: StreamSlot },
     Framed { frames: recallstore_framed::ResponseBody, _slot: StreamSlot },
-}
-
-struct TransportError {
-    /// False only if the server cannot have processed the request.
-    was_sent: bool,
-    cause: io::Error,
-}
-
-impl TransportError {
-    fn new(was_sent: bool, cause: impl std::error::Error + Send + Sync + 'static) -> Self {
-        Self { was_sent, cause: io::Error::other(cause) }
-    }
-}
-
-impl From<SendError> for TransportError {
-    fn from(error: SendError) -> Self {
-        Self::new(error.was_sent, error)
-    }
 }
 
 pub(crate) struct ConnectionPool {

@@ -2,14 +2,17 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::IDLE_TIMEOUT;
 use super::http2::Http2Sender;
 use crate::health::ATTEMPT_TIMEOUT;
+
+/// Shorter than the idle timeouts of common load balancers and NAT gateways.
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// RFC 9113 recommends that every server allow this many concurrent streams.
 const MAX_STREAM_COUNT: usize = 100;

@@ -5,11 +5,13 @@
 //! A block can have padded [`TermLists`] in front of all that, and is also valid without them.
 
 use bytemuck::{Pod, Zeroable, cast_slice};
+use recallstore_model::filter::Bitmap;
 use recallstore_vector::CodeFactors;
 
-use super::MAX_CHUNK_SLOTS;
 use crate::record::{Record, Slot};
 use crate::text::{TermLists, Terms};
+
+pub(crate) const MAX_CHUNK_SLOTS: usize = Bitmap::CAPACITY;
 
 const CACHE_LINE_BYTES: usize = 64;
 pub(super) const NO_CODE: u16 = u16::MAX;

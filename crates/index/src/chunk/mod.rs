@@ -6,23 +6,25 @@ mod columns;
 mod layout;
 mod statistics;
 
+pub(crate) use layout::MAX_CHUNK_SLOTS;
+
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
-pub(crate) use builder::{ChunkBuilder, build_chunks, remove_codes};
 use coarse::CoarseCache;
-pub(crate) use columns::CachedColumn;
 use columns::ColumnCache;
 use layout::ChunkTrailer;
-pub(crate) use layout::{BlockBuffer, ChunkData};
 use parking_lot::RwLock;
-use recallstore_model::filter::{Bitmap, Column, ColumnName};
+use recallstore_model::filter::{Column, ColumnName};
 use statistics::ChunkStatistics;
 
 use crate::text::PostingsCache;
 
-pub(crate) const MAX_CHUNK_SLOTS: usize = Bitmap::CAPACITY;
+pub(crate) use builder::{ChunkBuilder, build_chunks, remove_codes};
+pub(crate) use columns::CachedColumn;
+pub(crate) use layout::{BlockBuffer, ChunkData};
+
 /// A chunk's columns may take this much and twice its size, which bounds filters on many paths.
 const BASE_COLUMN_BYTES: usize = 16 << 10;
 

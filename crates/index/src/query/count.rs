@@ -5,7 +5,7 @@ use recallstore_storage::{ExecutionMode, StorageResult, reduce_memory_charge};
 
 use super::matcher::Matcher;
 use crate::budget::Work;
-use crate::snapshot::MAX_BATCH_LENGTH;
+use crate::entry_source::MAX_BATCH_LENGTH;
 use crate::view::ViewChunk;
 use crate::{AssistantIndex, EntrySource};
 

@@ -8,7 +8,7 @@ use recallstore_vector::prefetch_bytes;
 use super::candidates::{Bound, Candidate, CandidateQueue};
 use super::matcher::Matcher;
 use crate::budget::Work;
-use crate::snapshot::MAX_BATCH_LENGTH;
+use crate::entry_source::MAX_BATCH_LENGTH;
 use crate::{AssistantIndex, KeywordScores};
 
 /// Candidates that a batch may have beyond the missing hits, so that their reads overlap.

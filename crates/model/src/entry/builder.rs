@@ -2,49 +2,23 @@
 
 use bytemuck::Zeroable;
 
-use super::extension::{NO_GENERATION, SectionKind, count_section_bytes, write_sections};
+use super::extension::{
+    COMMIT_TIMESTAMP, NO_GENERATION, SectionKind, count_section_bytes, write_sections,
+};
 use super::header::{
-    DEPENDENCY_COUNT_SHIFT, EmbeddingKind, FLAG_ENDS_FRAME, FLAG_FORMAT_2, FLAG_HAS_MORE, Field,
-    HEADER_BYTES, Header, OperationKind, PackedLengths, WORD_BYTES, write_checksum,
+    DEPENDENCY_COUNT_SHIFT, FLAG_ENDS_FRAME, FLAG_FORMAT_2, FLAG_HAS_MORE, Field, HEADER_BYTES,
+    Header, OperationKind, PackedLengths, WORD_BYTES, write_checksum,
 };
 use super::{Dependencies, Entries, Entry, OwnedEntry};
 use crate::limits::MAX_PARENT_COUNT;
 use crate::{
-    ClusterId, DateTime, FieldId, FieldRevision, FieldRevisions, Fields, Incarnation, Origin,
-    Provenance, RequestKey, Revision, Sequence, Timestamp, Version,
+    ClusterId, Content, DateTime, FieldId, FieldRevision, FieldRevisions, Fields, Incarnation,
+    Origin, Provenance, RequestIdentity, RequestKey, Revision, Sequence, Timestamp, Version,
 };
 
 /// Placeholders that `finish_frame` replaces. Neither is a valid value.
 const UNSTAMPED: Timestamp = FrameBuilder::COMMIT_TIMESTAMP;
 const UNDATED: DateTime = DateTime(i64::MIN);
-
-/// Identifies the attempts of one request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct RequestIdentity {
-    pub key: RequestKey,
-    /// Hash of the request's operations, which detects a key that is reused for another request.
-    pub fingerprint: u64,
-}
-
-impl RequestIdentity {
-    /// Returns the bytes from which all attempts derive the same ids and writer ids.
-    pub fn to_seed(self) -> Vec<u8> {
-        [&self.key.0[..], &self.fingerprint.to_le_bytes()].concat()
-    }
-}
-
-/// A memory's fields. The default is the empty content of a delete or erase.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Content<'a> {
-    pub text: &'a str,
-    /// A validated JSON object, or empty for none.
-    pub metadata: &'a str,
-    pub embedding_kind: EmbeddingKind,
-    pub embedding_bytes: &'a [u8],
-    /// `None` means the time of the commit.
-    pub created_at: Option<DateTime>,
-    pub updated_at: Option<DateTime>,
-}
 
 /// What an update inherits from the version that it read, or what an add or import starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,7 +87,7 @@ pub struct FrameBuilder {
 impl FrameBuilder {
     pub const MAX_DEPENDENCY_COUNT: usize = (u8::MAX >> DEPENDENCY_COUNT_SHIFT) as usize;
     /// In a revision, stands for the timestamp that the frame gets at its commit.
-    pub const COMMIT_TIMESTAMP: Timestamp = Timestamp(u64::MAX);
+    pub const COMMIT_TIMESTAMP: Timestamp = COMMIT_TIMESTAMP;
     /// In [`Revision::for_attempt_date`], stands for the default date of the frame.
     pub const COMMIT_DATE: DateTime = UNDATED;
 

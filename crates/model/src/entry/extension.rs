@@ -18,6 +18,8 @@ use crate::{
 const WRAPPED_KIND_BIT: u64 = 1 << 63;
 /// The stored generation of a [`ReplacedState`] that has none.
 pub(super) const NO_GENERATION: Timestamp = Timestamp(u64::MAX);
+/// In a revision, stands for the timestamp that the frame gets at its commit.
+pub(super) const COMMIT_TIMESTAMP: Timestamp = Timestamp(u64::MAX);
 
 /// The values are stored.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -147,7 +149,7 @@ impl<'a> Entry<'a> {
         let generation = (generation != NO_GENERATION).then_some(generation);
         // An earlier update of the same batch had no timestamp yet when this one was encoded.
         let fill_timestamp = |(field, mut revision): (FieldId, Revision)| {
-            if revision.timestamp == super::FrameBuilder::COMMIT_TIMESTAMP {
+            if revision.timestamp == COMMIT_TIMESTAMP {
                 revision.timestamp = self.timestamp();
             }
             (field, revision)

@@ -14,10 +14,10 @@ use recallstore_storage::{
 
 use super::Compactor;
 use super::context::CompactionContext;
+use super::copy::finish_segment;
 use super::foreign_entries::{copy_own_entries, has_foreign_entry};
 use super::pass::PassRunner;
 use super::schedule::{MIN_REWRITE_PAUSE, compute_rewrite_duration, find_rewritable_end};
-use super::segment_rewrite::finish_segment;
 use crate::Progress;
 use crate::store::snapshot::Snapshot;
 

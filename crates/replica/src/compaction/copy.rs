@@ -1,7 +1,10 @@
 //! Copies the segments of a job without their dead data.
 
 use recallstore_model::{CompactedRange, is_erased};
-use recallstore_storage::{CachePolicy, ExecutionMode, SegmentRewriter, StorageResult, StoredForm};
+use recallstore_storage::{
+    CachePolicy, ExecutionMode, RewrittenSegment, SegmentRewriter, StorageError, StorageResult,
+    StoredForm,
+};
 
 use super::job::RewriteJob;
 use crate::store::snapshot::Snapshot;
@@ -39,4 +42,16 @@ pub(super) fn copy_live_entries(
         }
     }
     Ok(rewriter)
+}
+
+/// Makes the segment of `rewriter` durable. The inner error is a harmless failure before the
+/// rename. The outer one may follow the rename and is fatal, because a later attempt could write
+/// a file that overlaps this one only in part.
+pub(crate) fn finish_segment(
+    rewriter: StorageResult<SegmentRewriter>,
+) -> StorageResult<StorageResult<RewrittenSegment>> {
+    match rewriter.map(SegmentRewriter::finish_segment) {
+        Err(error) | Ok(Err(error @ StorageError::DiskFull)) => Ok(Err(error)),
+        Ok(result) => result.map(Ok),
+    }
 }

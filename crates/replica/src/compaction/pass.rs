@@ -8,7 +8,7 @@ use recallstore_model::LogPosition;
 use recallstore_storage::{LogRange, StorageResult, Volume};
 
 use super::job::RewriteJob;
-use super::policy::Purge;
+use super::purge_request::Purge;
 use super::scan::GarbageScan;
 use super::schedule::{Schedule, find_rewritable_end};
 use super::selection::{GarbageBudget, select_jobs};

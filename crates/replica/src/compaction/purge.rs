@@ -13,7 +13,7 @@ use super::Compactor;
 use super::context::CompactionContext;
 use super::merging::MergePass;
 use super::pass::PassRunner;
-use super::policy::{Purge, PurgeCause};
+use super::purge_request::{Purge, PurgeCause};
 use super::schedule::compute_min_pass_interval;
 use crate::Progress;
 use crate::store::snapshot::Snapshot;

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use recallstore_model::{
-    DateTime, ErrorCode, Member, MemberChange, MemberRecord, SPLIT_ID_PREFIX, SYSTEM_ASSISTANT,
-    Shard, ShardId, SplitPhase, SplitPlan, SplitPlans, SplitRecord, StoreError,
+    DateTime, ErrorCode, Member, MemberChange, Shard, ShardId, SplitPhase, SplitPlan, SplitPlans,
+    StoreError,
 };
 
+use crate::ReplicaConfig;
 use crate::store::snapshot::Snapshot;
-use crate::{Operation, ReplicaConfig, WriteAction, WriteRequest};
 
 /// The shards and the plans of one snapshot.
 #[derive(Clone, Debug)]
@@ -119,7 +119,7 @@ impl ShardState {
     }
 
     /// Fails if a plan other than `proposed` is in force, or the stored shard is not its parent.
-    fn check_proposal(&self, proposed: &SplitPlan) -> Result<(), StoreError> {
+    pub(crate) fn check_proposal(&self, proposed: &SplitPlan) -> Result<(), StoreError> {
         let parent_id = proposed.parent.id;
         let is_in_force = |plan| plan == proposed;
         if self.find_plan(parent_id).map_or(parent_id == self.stored.id, is_in_force) {
@@ -150,23 +150,7 @@ impl Snapshot {
         });
     }
 
-    /// Fails unless the served shard and the plans allow `request`. Only the result for the snapshot
-    /// on which the write commits is binding.
-    pub fn check_write(&self, request: &WriteRequest) -> Result<(), StoreError> {
-        if request.assistant != SYSTEM_ASSISTANT {
-            return self.shard.check_assistant(&request.assistant);
-        }
-        let WriteAction::Batch(operations) = &request.action else { return Ok(()) };
-        let [Operation::Put { id, memory }] = &operations[..] else { return Ok(()) };
-        if id.starts_with(SPLIT_ID_PREFIX) {
-            let proposal = SplitRecord::decode(&memory.text).filter(|record| !record.is_activation);
-            return proposal.map_or(Ok(()), |record| self.shard_state.check_proposal(&record.plan));
-        }
-        let record = MemberRecord::decode(id, &memory.text);
-        record.map_or(Ok(()), |record| self.check_member_change(&record.change))
-    }
-
-    fn check_member_change(&self, change: &MemberChange) -> Result<(), StoreError> {
+    pub(crate) fn check_member_change(&self, change: &MemberChange) -> Result<(), StoreError> {
         let (state, name) = (&*self.shard_state, change.name());
         if let MemberChange::Add(member) = change {
             return state.check_addition(member);

@@ -8,7 +8,7 @@ use recallstore_replication::FrameSpan;
 
 use super::pending::PendingWrite;
 use super::plan::{PlanOutcome, iter_stored_reads};
-use super::prepare::Plan;
+use super::prepared::Plan;
 use super::queue::{DerivedSpan, LocalWrite};
 use super::{PreparedWrite, WritePath};
 use crate::store::snapshot::{DerivedBatch, Snapshot};

@@ -4,7 +4,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use crate::host::read_uptime;
+use crate::uptime::read_uptime;
 
 /// A request that waits longer is late. Refusals start at four times this wait.
 const MAX_WAIT: Duration = Duration::from_millis(10);

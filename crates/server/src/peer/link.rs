@@ -1,26 +1,23 @@
 //! Moves messages between the replica and the two connections of an established link.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use parking_lot::{Mutex, RwLock};
 use recallstore_replica::{Channel, Host, Link, MAX_MESSAGE_BYTES, Message, Replica, Worker};
-use tokio::io::{AsyncBufReadExt, ReadHalf, WriteHalf};
+use tokio::io::{AsyncBufReadExt, ReadHalf};
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
 
 use super::Transport;
 use super::framing::read_message;
 use super::handshake::{Connection, PeerStream, Purpose, is_disconnection};
-use super::outbox::Outbox;
+use super::link_table::{OpenLink, PeerOutbox};
+use super::outbox::{LARGE_MESSAGE_BYTES, Outbox};
 use super::stripes::StripeReceiver;
 use crate::host::ProcessHost;
 
-/// A message of this size costs about 0.1 ms of CPU, several times a thread hand-off.
-pub(super) const LARGE_MESSAGE_BYTES: usize = 128 << 10;
 /// Each side sends an empty message on an idle connection, which detects one that a firewall has
 /// dropped. Heartbeats test only the control connection.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,71 +27,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const STRIPE_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 static NEXT_LINK_ID: AtomicU64 = AtomicU64::new(1);
-
-type PeerOutbox = Arc<Outbox<WriteHalf<PeerStream>>>;
-
-struct OpenLink {
-    link: Link,
-    /// The id that both ends know from the handshake.
-    handshake_id: u64,
-    outboxes: Vec<(Channel, PeerOutbox)>,
-    stripes: Arc<StripeReceiver>,
-    /// Dropping it ends the link and its stripes, even if a writer is blocked on a full socket.
-    close_signal: watch::Sender<()>,
-}
-
-/// The sending ends of the open links.
-#[derive(Default)]
-pub(crate) struct LinkTable {
-    links_by_id: RwLock<HashMap<u64, OpenLink>>,
-    /// The outboxes that wait for `flush_messages`.
-    unflushed: Mutex<Vec<PeerOutbox>>,
-}
-
-impl LinkTable {
-    pub fn send_message(&self, link: Link, channel: Channel, message: &Message) {
-        if let Some(outbox) = self.find_outbox(link, channel)
-            && outbox.queue_message(message)
-        {
-            outbox.wake_task();
-        }
-    }
-
-    /// Like `send_message`, but the caller must call `flush_messages` soon.
-    pub fn queue_message(&self, link: Link, channel: Channel, message: &Message) {
-        if let Some(outbox) = self.find_outbox(link, channel)
-            && outbox.queue_message(message)
-        {
-            self.unflushed.lock().push(outbox);
-        }
-    }
-
-    pub fn flush_messages(&self) {
-        let outboxes = std::mem::take(&mut *self.unflushed.lock());
-        outboxes.iter().for_each(|outbox| outbox.flush_queue());
-    }
-
-    pub fn is_channel_congested(&self, link: Link, channel: Channel) -> bool {
-        self.find_outbox(link, channel).is_some_and(|outbox| outbox.is_congested())
-    }
-
-    /// Returns the size of the messages that wait for their sockets.
-    pub fn count_queued_bytes(&self) -> u64 {
-        let links = self.links_by_id.read();
-        let outboxes = links.values().flat_map(|link| &link.outboxes);
-        outboxes.map(|(_, outbox)| outbox.count_queued_bytes() as u64).sum()
-    }
-
-    pub fn close_link(&self, link: Link) {
-        self.links_by_id.write().remove(&link.id);
-    }
-
-    fn find_outbox(&self, link: Link, channel: Channel) -> Option<PeerOutbox> {
-        let links = self.links_by_id.read();
-        let (_, outbox) = links.get(&link.id)?.outboxes.iter().find(|each| each.0 == channel)?;
-        Some(outbox.clone())
-    }
-}
 
 /// Reports a link to the replica, and returns after it has been closed and reported as such.
 pub(super) async fn run_link(transport: &Transport, connections: [Connection; 2]) {

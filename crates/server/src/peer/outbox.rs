@@ -17,8 +17,10 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::framing::MessageWriter;
-use super::link::LARGE_MESSAGE_BYTES;
 use super::stripes::StripeSender;
+
+/// A message of this size costs about 0.1 ms of CPU, several times a thread hand-off.
+pub(super) const LARGE_MESSAGE_BYTES: usize = 128 << 10;
 
 /// Several reads of the log. The socket's buffer, not this queue, covers the round trip.
 const CONGESTED_BYTES: usize = 4 << 20;

@@ -2,8 +2,7 @@
 
 use recallstore_model::DISK_FORMAT_VERSION;
 
-use super::salvage::SALVAGE_SUFFIX;
-use super::segment::SEGMENT_SUFFIX;
+use crate::file_names::is_entry_file;
 use crate::{Directory, StorageResult, Volume};
 
 /// A file that has only a header. Old segments keep theirs, so an upgraded log would otherwise look
@@ -29,9 +28,4 @@ pub(super) fn check_format_versions(volume: &Volume, names: &[String]) -> Storag
         guard.sync_data()?;
     }
     Ok(())
-}
-
-/// Whether `name` is that of a segment or a salvage file.
-pub(crate) fn is_entry_file(name: &str) -> bool {
-    name.ends_with(SEGMENT_SUFFIX) || name.ends_with(SALVAGE_SUFFIX)
 }

@@ -1,6 +1,6 @@
 //! Records the progress of periodic work, so that restarts cannot keep it from finishing.
 
-use crate::volume::parse_file_name;
+use crate::file_names::parse_file_name;
 use crate::{Directory, StorageResult, Volume};
 
 /// `N` numbers in the name of an empty file. Losing them only repeats work, so they are not synced.

@@ -5,7 +5,7 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 
 use crate::bound::{CodeBlock, QueryBlock};
-use crate::coarse::{CoarseLine, QueryLine, TILE_LENGTH};
+use crate::tile::{CoarseLine, QueryLine, TILE_LENGTH};
 
 const HAS_FAST_COARSE_SCAN: bool = true;
 

@@ -6,7 +6,7 @@ use bytemuck::cast;
 
 use super::avx2::prefetch_line;
 use crate::bound::{CodeBlock, QueryBlock};
-use crate::coarse::{CoarseLine, QueryLine, TILE_LENGTH};
+use crate::tile::{CoarseLine, QueryLine, TILE_LENGTH};
 
 const HAS_FAST_COARSE_SCAN: bool = true;
 

@@ -1,7 +1,7 @@
 //! The kernel for any CPU, and the reference for the others.
 
 use crate::bound::{CodeBlock, QueryBlock};
-use crate::coarse::{CoarseLine, QueryLine, TILE_LENGTH};
+use crate::tile::{CoarseLine, QueryLine, TILE_LENGTH};
 
 /// Unpacking the levels without SIMD costs more than their size saves (journal/coarse-codes.md).
 const HAS_FAST_COARSE_SCAN: bool = false;

@@ -3,12 +3,14 @@
 //! `growth.json` records the plan, and every step can be repeated. So the command resumes after any
 //! interruption.
 
+mod arguments;
 mod joining;
 mod layout;
 mod plan_file;
 mod preparation;
 mod waiting;
 
+pub use arguments::GrowArguments;
 use std::cell::RefCell;
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -36,33 +38,6 @@ use crate::output::{print_diagnostic, print_json, print_line, print_table};
 /// Bounds the copying and the cleanups that compete with the cluster's traffic.
 const CONCURRENT_SHARD_COUNT: usize = 8;
 const GOSSIP_TIMEOUT: Duration = Duration::from_secs(15);
-
-#[derive(clap::Args)]
-pub struct GrowArguments {
-    /// Double every shard
-    #[arg(long = "all", conflicts_with = "shard_ids")]
-    selects_all: bool,
-    /// Double this shard; may be repeated
-    #[arg(long = "shard", value_name = "ID")]
-    shard_ids: Vec<ShardId>,
-    /// The assistant name at which the upper half of a single shard starts [default: the median]
-    #[arg(long = "at", value_name = "NAME", allow_hyphen_values = true)]
-    boundary: Option<String>,
-    /// Only write the new replicas' directories, so that they can be copied to their hosts
-    #[arg(long = "prepare")]
-    only_prepares: bool,
-    /// File with one line `REGION HOST` for each new replica [default: the members' host]
-    #[arg(long, value_name = "FILE")]
-    hosts_file: Option<PathBuf>,
-    /// First port; each replica uses two [default: after the highest, or with --same-ports the lowest]
-    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
-    base_port: Option<u16>,
-    /// Give each host's replicas its first unassigned ports from --base-port
-    #[arg(long = "same-ports")]
-    has_same_ports: bool,
-    #[command(flatten)]
-    client: ClientArguments,
-}
 
 #[derive(Serialize)]
 struct ReplicaReport<'a> {

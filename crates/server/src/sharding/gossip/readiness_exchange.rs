@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::Gossip;
 use super::message::Comparison;
-use crate::host::read_uptime;
+use crate::uptime::read_uptime;
 
 /// How long a starting replica looks for a ready one. After that it may be cut off, and must serve.
 const READY_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);

@@ -1,0 +1,83 @@
+//! The fields that every response of a read has.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use recallstore_model::{Origin, ReplicaName, Sequence, ShardId, VersionVector};
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use utoipa::ToSchema;
+
+use crate::serde_adapters::{Integer, Text};
+
+/// A JSON object from origin to sequence.
+#[derive(Clone, Debug, Default, PartialEq, Eq, ToSchema)]
+#[schema(value_type = BTreeMap<String, u64>)]
+pub struct Watermark(pub Vec<(Origin, Sequence)>);
+
+impl Watermark {
+    pub fn get(&self, origin: Origin) -> Option<Sequence> {
+        self.0.iter().find(|pair| pair.0 == origin).map(|pair| pair.1)
+    }
+}
+
+impl FromIterator<(Origin, Sequence)> for Watermark {
+    fn from_iter<I: IntoIterator<Item = (Origin, Sequence)>>(pairs: I) -> Self {
+        let pairs = pairs.into_iter();
+        let mut watermark = Self(Vec::with_capacity(pairs.size_hint().1.unwrap_or_default()));
+        watermark.0.extend(pairs);
+        watermark
+    }
+}
+
+impl From<&Watermark> for VersionVector {
+    fn from(watermark: &Watermark) -> Self {
+        let mut vector = Self::default();
+        vector.extend(watermark.0.iter().copied());
+        vector
+    }
+}
+
+impl Serialize for Watermark {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.0.iter().map(|&(origin, sequence)| (Text(origin), sequence)))
+    }
+}
+
+impl<'de> Deserialize<'de> for Watermark {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(WatermarkVisitor)
+    }
+}
+
+struct WatermarkVisitor;
+
+impl<'de> Visitor<'de> for WatermarkVisitor {
+    type Value = Watermark;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an object from origin to sequence")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Watermark, A::Error> {
+        let mut pairs = Vec::new();
+        while let Some((Text(origin), Integer(sequence))) = map.next_entry()? {
+            pairs.push((origin, Sequence(sequence)));
+        }
+        Ok(Watermark(pairs))
+    }
+}
+
+/// The snapshot that a read was answered from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReadFields {
+    pub replica: ReplicaName,
+    pub token: String,
+    /// It is empty if several shards answered.
+    pub watermark: Watermark,
+    /// The watermark of each shard, if several answered.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub shard_watermarks: BTreeMap<ShardId, Watermark>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unreached_replicas: Vec<ReplicaName>,
+}
