@@ -1,0 +1,1 @@
+"""Checks the limits on the structure of the Rust crates that CONTRIBUTING.md states."""
