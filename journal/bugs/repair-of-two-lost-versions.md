@@ -8,8 +8,10 @@
 
 **Fix.** Compaction also keeps the header of each version whose predecessor stays whole. So the greatest version that is not lost is either the true previous one, or a header, after which the repair deletes the memory.
 
+**A second cause.** The previous version was corrupt on the repairing replica, and a peer had only its compacted range. The repair took it for lost, and restored the version below it. Such a version now counts as purged.
+
 **Rejected.** Keeping every header above a whole version would keep a hot memory's entire history until its oldest segment is rewritten. Keeping the concurrent updates of every earlier state would make each purge rewrite most segments twice.
 
 **Cost.** At most one more header for each memory and segment, until a later pass. A memory with two versions is not affected, and neither is a purge whose versions are in log order.
 
-**Test.** `a_repair_of_two_lost_versions_restores_no_older_version` in the simulator.
+**Tests.** `a_repair_of_two_lost_versions_restores_no_older_version` and `a_repair_restores_no_older_version_if_the_previous_one_is_corrupt_and_a_peer_has_removed_it` in the simulator.

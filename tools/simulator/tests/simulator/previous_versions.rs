@@ -130,3 +130,21 @@ fn a_repair_of_two_lost_versions_restores_no_older_version() {
     lose_entry_during_purge(&mut cluster, &[0, 1], last_id);
     assert_eq!(cluster.get_text(0, "drink"), Err(ErrorCode::NotFound));
 }
+
+/// The previous version counted as lost, because the peer had only its compacted range.
+#[test]
+fn a_repair_restores_no_older_version_if_the_previous_one_is_corrupt_and_a_peer_has_removed_it() {
+    let mut cluster = start_without_history(&[2]);
+    cluster.starve_worker(0, Worker::Compact, UNTIL_HEALED);
+    cluster.put_memory(0, "drink", "older version").unwrap();
+    cluster.put_memory(0, "seat", "window").unwrap();
+    let ids = [put_current_version(&mut cluster), put_current_version(&mut cluster)];
+    cluster.compact_nodes([1]);
+    cluster.list_nodes().for_each(|node| cluster.starve_worker(node, Worker::Scrub, SECOND));
+    cluster.run_for(SECOND / 10);
+    cluster.starve_worker(1, Worker::Repair, 5 * SECOND);
+    ids.into_iter().for_each(|id| cluster.corrupt_all_copies(0, id, CORRUPT_IN_PLACE));
+    cluster.run_for(10 * SECOND);
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(0, "drink"), Err(ErrorCode::NotFound));
+}
