@@ -93,20 +93,28 @@ impl ReplicaName {
     pub fn as_str(&self) -> &str {
         &self.0
     }
+
+    #[inline]
+    pub(crate) fn is_valid(name: &[u8]) -> bool {
+        (1..=Self::MAX_BYTES).contains(&name.len())
+            && name.iter().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'))
+    }
 }
 
 impl FromStr for ReplicaName {
     type Err = StoreError;
 
     fn from_str(name: &str) -> Result<Self, StoreError> {
-        let is_label = !name.is_empty()
-            && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'));
-        ArrayString::from(name).ok().filter(|_| is_label).map(Self).ok_or_else(|| {
-            StoreError::invalid_request(format!(
-                "replica name {name:?} must be 1 to {} lowercase letters, digits or hyphens",
-                Self::MAX_BYTES
-            ))
-        })
+        ArrayString::from(name)
+            .ok()
+            .filter(|_| Self::is_valid(name.as_bytes()))
+            .map(Self)
+            .ok_or_else(|| {
+                StoreError::invalid_request(format!(
+                    "replica name {name:?} must be 1 to {} lowercase letters, digits or hyphens",
+                    Self::MAX_BYTES
+                ))
+            })
     }
 }
 

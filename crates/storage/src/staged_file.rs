@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use recallstore_model::LogPosition;
 
+use crate::disk::{PAGE_BYTES, WriteBuffer};
 use crate::file_names::parse_file_name;
 use crate::volume::FILE_HEADER_BYTES;
 use crate::{CachePolicy, Directory, File, LogRange, StorageError, StorageResult, Volume};
@@ -11,7 +12,7 @@ use crate::{CachePolicy, Directory, File, LogRange, StorageError, StorageResult,
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
 const BUFFER_BYTES: usize = 512 << 10;
 /// Larger, because each uncached write waits for the device.
-const UNCACHED_BUFFER_BYTES: usize = 3 << 20;
+const UNCACHED_BUFFER_BYTES: usize = 2 << 20;
 /// Bounds the dirty pages of one file, because a log sync can wait for their write-back.
 const SYNC_INTERVAL_BYTES: u64 = 2 << 20;
 
@@ -25,13 +26,12 @@ impl LogRange {
 
 /// Dropping it before `publish_file` removes the temporary file.
 pub(crate) struct StagedFile {
-    pub cache_policy: CachePolicy,
+    cache_policy: CachePolicy,
     volume: Volume,
     directory: Directory,
     temporary_name: Option<String>,
     file: Arc<dyn File>,
-    buffer: Vec<u8>,
-    written_bytes: u64,
+    buffer: WriteBuffer,
     synced_bytes: u64,
 }
 
@@ -51,16 +51,26 @@ impl StagedFile {
             directory,
             file: volume.disk.create_file(directory, &temporary_name)?,
             temporary_name: Some(temporary_name),
-            buffer: Vec::new(),
-            written_bytes: FILE_HEADER_BYTES,
+            buffer: WriteBuffer::new(FILE_HEADER_BYTES),
             synced_bytes: 0,
         };
         volume.write_header_in(directory, &*staged.file)?;
         Ok(staged)
     }
 
+    pub fn cache_policy(&self) -> CachePolicy {
+        self.cache_policy
+    }
+
+    pub fn set_cache_policy(&mut self, cache_policy: CachePolicy) {
+        self.cache_policy = cache_policy;
+        if cache_policy == CachePolicy::Uncached {
+            self.buffer.reserve_bytes(UNCACHED_BUFFER_BYTES + BUFFER_BYTES);
+        }
+    }
+
     pub fn byte_count(&self) -> u64 {
-        self.written_bytes + self.buffer.len() as u64
+        self.buffer.offset() + self.buffer.content().len() as u64
     }
 
     /// Appends `parts`, and returns their concatenation.
@@ -70,19 +80,18 @@ impl StagedFile {
             CachePolicy::Cached => BUFFER_BYTES,
             CachePolicy::Uncached => UNCACHED_BUFFER_BYTES,
         };
-        if self.buffer.len() >= buffer_bytes {
-            self.write_buffer()?;
+        if self.buffer.content().len() >= buffer_bytes {
+            // A partial page would go through the page cache, so it waits for the next write.
+            let byte_count = self.buffer.content().len() - self.byte_count() as usize % PAGE_BYTES;
+            self.write_content(byte_count)?;
+            self.buffer.remove_pages(byte_count);
         }
-        let start = self.buffer.len();
-        for part in parts {
-            self.buffer.extend_from_slice(part);
-        }
-        Ok(&self.buffer[start..])
+        Ok(self.buffer.append_parts(parts))
     }
 
     /// Makes the file durable under `name`.
     pub fn publish_file(mut self, name: &str) -> StorageResult<Arc<dyn File>> {
-        self.write_buffer()?;
+        self.write_content(self.buffer.content().len())?;
         self.file.sync_data()?;
         let temporary_name = self.temporary_name.as_ref().expect("set until the rename");
         self.volume.disk.rename_file(self.directory, temporary_name, name)?;
@@ -94,17 +103,16 @@ impl StagedFile {
         Ok(self.file.clone())
     }
 
-    fn write_buffer(&mut self) -> StorageResult<()> {
+    /// Writes the first `byte_count` bytes of the buffer.
+    fn write_content(&mut self, byte_count: usize) -> StorageResult<()> {
+        let (content, offset) = (&self.buffer.content()[..byte_count], self.buffer.offset());
         if self.cache_policy == CachePolicy::Cached
-            && self.written_bytes - self.synced_bytes >= SYNC_INTERVAL_BYTES
+            && offset - self.synced_bytes >= SYNC_INTERVAL_BYTES
         {
             self.file.sync_data()?;
-            self.synced_bytes = self.written_bytes;
+            self.synced_bytes = offset;
         }
-        self.cache_policy.write_all_at(&*self.file, &[&self.buffer], self.written_bytes)?;
-        self.written_bytes = self.byte_count();
-        self.buffer.clear();
-        Ok(())
+        Ok(self.cache_policy.write_all_at(&*self.file, &[content], offset)?)
     }
 }
 

@@ -38,14 +38,6 @@ impl BlockBuffer {
         cast_slice(&self.0)
     }
 
-    /// Returns the first `byte_count` bytes. If the buffer must grow for that, it loses its content.
-    pub fn reserve_prefix(&mut self, byte_count: usize) -> &mut [u8] {
-        if self.as_bytes().len() < byte_count {
-            *self = Self::new(byte_count);
-        }
-        &mut self.as_bytes_mut()[..byte_count]
-    }
-
     pub fn as_bytes_mut(&mut self) -> &mut [u8] {
         bytemuck::cast_slice_mut(&mut self.0)
     }
@@ -145,7 +137,7 @@ pub(crate) struct ChunkData<'a> {
 }
 
 impl<'a> ChunkData<'a> {
-    /// `block` must be aligned, as in a `BlockBuffer`.
+    /// `block` must be aligned like a `Slot`. A scan of the codes needs the alignment of a `BlockBuffer`.
     pub fn parse(block: &'a [u8]) -> Option<Self> {
         Some(ChunkTrailer::parse(block)?.split_block(block))
     }

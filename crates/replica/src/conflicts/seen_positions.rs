@@ -3,15 +3,24 @@
 //! A new entry can be concurrent only with the rest of the log. Between connected members that is
 //! less than a second of it, also while others are cut off.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use recallstore_model::{Incarnation, LogPosition, Origin, ReplicaName, Sequence, VersionVector};
+use recallstore_model::{
+    Incarnation, LogPosition, Origin, ReplicaName, Sequence, Timestamp, VersionVector,
+};
 use recallstore_storage::Row;
 
 use super::LogPrefix;
 
+/// Covers several seconds, which is longer than nearly all writes are older than their commit.
+const MAX_RECENT_PREFIX_COUNT: usize = 64;
+
 #[derive(Clone, Default)]
-pub(super) struct SeenPositions(BTreeMap<ReplicaName, OriginState>);
+pub(super) struct SeenPositions {
+    origins: BTreeMap<ReplicaName, OriginState>,
+    /// The `end` and the `max_timestamp` of the latest examined prefixes, oldest first.
+    recent_prefixes: VecDeque<(LogPosition, Timestamp)>,
+}
 
 #[derive(Clone)]
 struct OriginState {
@@ -26,19 +35,29 @@ struct OriginState {
 impl SeenPositions {
     /// Returns a prefix that `origin` held when it wrote each of its unexamined entries.
     pub fn get_seen_prefix(&self, origin: Incarnation) -> Option<&LogPrefix> {
-        Some(&self.0.values().find(|state| state.incarnation == origin)?.seen)
+        Some(&self.origins.values().find(|state| state.incarnation == origin)?.seen)
     }
 
     /// Returns the start of the window of the unexamined `row`. A row with an old timestamp can
-    /// undo writes that its replica held, so its window is the whole log.
+    /// undo writes that its replica held, so its window also has every entry that is not older.
     pub fn find_window_start(&self, row: &Row) -> LogPosition {
-        (self.get_seen_prefix(row.version.incarnation))
-            .filter(|seen| seen.max_timestamp < row.timestamp())
-            .map_or(LogPosition(0), |seen| seen.end)
+        let Some(seen) = self.get_seen_prefix(row.version.incarnation) else {
+            return LogPosition(0);
+        };
+        let mut prefixes =
+            self.recent_prefixes.iter().copied().chain([(seen.end, seen.max_timestamp)]);
+        let older = prefixes.rfind(|(_, max_timestamp)| *max_timestamp < row.timestamp());
+        older.map_or(LogPosition(0), |(end, _)| end.min(seen.end))
     }
 
     /// Records that the process `origin` holds `held`, at a time when `examined` is examined.
     pub fn record_report(&mut self, origin: Origin, held: &VersionVector, examined: &LogPrefix) {
+        if self.recent_prefixes.back().is_none_or(|(end, _)| *end < examined.end) {
+            self.recent_prefixes.push_back((examined.end, examined.max_timestamp));
+            if self.recent_prefixes.len() > MAX_RECENT_PREFIX_COUNT {
+                self.recent_prefixes.pop_front();
+            }
+        }
         let Origin { incarnation, replica } = origin;
         let start_round = |seen| OriginState {
             incarnation,
@@ -46,7 +65,8 @@ impl SeenPositions {
             target: examined.clone(),
             sequence_at_target: None,
         };
-        let state = self.0.entry(replica).or_insert_with(|| start_round(LogPrefix::default()));
+        let state =
+            self.origins.entry(replica).or_insert_with(|| start_round(LogPrefix::default()));
         if state.incarnation != incarnation {
             // The new process can have an older disk.
             *state = start_round(LogPrefix::default());

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use recallstore_replica::{Directory, Disk, ExecutionMode, File};
+use recallstore_replica::{Directory, Disk, ExecutionMode, File, ScanBuffer};
 
 struct RateLimiter {
     bytes_per_second: NonZeroU64,
@@ -115,8 +115,13 @@ impl File for ThrottledFile {
         self.inner.write_uncached_at(parts, offset)
     }
 
-    fn read_uncached_at(&self, offset: u64, byte_count: usize) -> io::Result<Bytes> {
-        self.inner.read_uncached_at(offset, byte_count)
+    fn read_uncached_at(
+        &self,
+        offset: u64,
+        byte_count: usize,
+        buffer: &mut ScanBuffer,
+    ) -> io::Result<Bytes> {
+        self.inner.read_uncached_at(offset, byte_count, buffer)
     }
 
     fn get_length(&self) -> io::Result<u64> {

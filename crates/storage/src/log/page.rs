@@ -31,7 +31,11 @@ impl StoredPage {
     /// An entry can span pages, so the caller verifies the checksums.
     pub fn read_unverified(&self) -> StorageResult<Bytes> {
         Ok(match &self.content {
-            PageContent::Bytes => self.file.read_uncached_at(self.offset, self.byte_count)?,
+            PageContent::Bytes => self.file.read_uncached_at(
+                self.offset,
+                self.byte_count,
+                &mut crate::ScanBuffer::default(),
+            )?,
             PageContent::ReadableSectors(volume) => {
                 let offsets = self.offset..self.offset + self.byte_count as u64;
                 read_readable_sectors(volume, &*self.file, offsets).0.into()

@@ -10,6 +10,7 @@ use super::{Row, RowKey};
 use crate::BlockHandle;
 
 const WORD_BYTES: usize = size_of::<u64>();
+const MAX_ROW_BYTES: usize = FIELD_COUNT * WORD_BYTES + FIELD_COUNT / 2;
 /// A lookup decodes one page, and each page costs 40 B of memory.
 pub(super) const PAGE_ROW_COUNT: usize = 51;
 
@@ -35,23 +36,26 @@ fn predict_field(fields: &[u64; FIELD_COUNT], index: usize) -> u64 {
 
 /// Replaces the content of `page`.
 pub(super) fn encode_page(rows: &[Row], page: &mut Vec<u8>) {
-    page.clear();
-    let mut fields = [0; FIELD_COUNT];
+    page.resize(rows.len() * MAX_ROW_BYTES, 0);
+    let (mut fields, mut end) = ([0; FIELD_COUNT], 0);
     for values in rows.iter().copied().map(Row::to_fields) {
+        let (encoded, mut offset) = (&mut page[end..][..MAX_ROW_BYTES], 0);
         for first_index in (0..FIELD_COUNT).step_by(2) {
-            let lengths_offset = page.len();
-            page.push(0);
+            let (lengths_offset, mut lengths) = (offset, 0);
+            offset += 1;
             for (index, shift) in [(first_index, 0), (first_index + 1, 4)] {
                 let difference = values[index] ^ predict_field(&fields, index);
-                let zero_count = difference.leading_zeros() as usize / 8;
-                page[lengths_offset] |= ((WORD_BYTES - zero_count) as u8) << shift;
-                page.extend(difference.to_le_bytes());
-                page.truncate(page.len() - zero_count);
+                let length = WORD_BYTES - difference.leading_zeros() as usize / 8;
+                encoded[offset..][..WORD_BYTES].copy_from_slice(&difference.to_le_bytes());
+                (offset, lengths) = (offset + length, lengths | (length as u8) << shift);
                 fields[index] = values[index];
             }
+            encoded[lengths_offset] = lengths;
         }
+        end += offset;
     }
-    // Lets the decoder load a whole word for every field.
+    page.truncate(end);
+    // This lets the decoder load a whole word for every field.
     page.extend([0; WORD_BYTES]);
 }
 

@@ -28,7 +28,7 @@ impl RunWriter {
     }
 
     pub fn with_cache_policy(mut self, cache_policy: CachePolicy) -> Self {
-        self.staged.cache_policy = cache_policy;
+        self.staged.set_cache_policy(cache_policy);
         self
     }
 
@@ -37,7 +37,7 @@ impl RunWriter {
     }
 
     pub fn cache_policy(&self) -> CachePolicy {
-        self.staged.cache_policy
+        self.staged.cache_policy()
     }
 
     /// Appends the concatenation of `parts` as one block.
