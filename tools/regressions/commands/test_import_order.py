@@ -73,7 +73,9 @@ async def test_replacing_import_loses_to_an_update_of_the_embedding(tmp_path):
         assert (memory["text"], memory["embedding"]) == ("first", embedding)
         trace = await client.send_until_ok(remote, "GET", "memories/m/trace")
         assert trace["fields"]["text"] == {name: first[name] for name in ("origin", "sequence")}
-        assert [each["fields"] for each in trace["conflicts"]] == [["text", "embedding"]]
+        assert [each["fields"] for each in trace["conflicts"]] == [
+            ["text", "embedding", "metadata"]
+        ]
 
 
 async def test_attempts_of_an_embedding_for_two_imported_texts_keep_the_later_text(tmp_path):

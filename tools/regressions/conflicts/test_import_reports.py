@@ -2,9 +2,9 @@
 
 import pytest
 
-from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.known_issues import check_promise
 from tools.regressions.partitions import partition_regions, wait_for_later_time
-from tools.regressions.support import DIMENSION, ApiClient
+from tools.regressions.support import DIMENSION, ApiClient, purge_replicas
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -60,7 +60,6 @@ async def test_embedding_update_loses_with_its_imported_text(module_cluster, tex
     assert updates[memory["text"]] not in dict(conflicts)
 
 
-@mark_known_issue("the text of each import has another next write, and so another surviving root")
 async def test_imports_are_not_reported_as_lost_to_each_other(module_cluster):
     clients = [ApiClient(module_cluster, f"cycle-{texts[0]}") for texts in TEXT_ORDERS]
     async with partition_regions(module_cluster):
@@ -75,19 +74,44 @@ async def test_imports_are_not_reported_as_lost_to_each_other(module_cluster):
             assert not [(lost, winner) for lost, winner in conflicts if (winner, lost) in conflicts]
 
 
-@mark_known_issue("the text follows the embedding, and the metadata follows the latest update")
 async def test_text_and_metadata_come_from_one_import(module_cluster):
     client, (first, second) = ApiClient(module_cluster, "mixture"), module_cluster.replicas[::2]
     async with partition_regions(module_cluster):
         await import_text(client, first, "tea")
         await update_embedding(client, first, "tea")
+        created_at = (await client.get_memory(first, "drink"))["created_at"]
         await wait_for_later_time(module_cluster, second, first)
         await import_text(client, second, "coffee")
         await client.patch_memory(second, "drink", {"metadata_patch": {"pinned": True}})
     memory = await client.get_memory(first, "drink")
     assert (memory["text"], memory["metadata"]["pinned"]) == ("tea", True)
     with check_promise():
-        assert memory["metadata"]["source"] == "tea"
+        assert (memory["metadata"]["source"], memory["created_at"]) == ("tea", created_at)
+    for field in ("text", "metadata", "created_at"):
+        [((lost_origin, _), _)] = await list_conflicts(client, field)
+        assert lost_origin.startswith(second.name), f"the live {field} is reported as lost"
+    # The index merges the entries by itself, and an erasure stores the merge.
+    for _ in range(2):
+        query = {"text": "tea", "filter": {"source": "tea", "$created_at": created_at}}
+        found = await client.send_until_ok(second, "POST", "search", query)
+        assert len(found["results"]) == 1
+        await purge_replicas(module_cluster)
+    assert (await client.get_memory(second, "drink"))["etag"] == memory["etag"]
+
+
+async def test_created_at_comes_from_the_import_that_was_replaced(module_cluster):
+    client, (first, second) = ApiClient(module_cluster, "replaced"), module_cluster.replicas[::2]
+    async with partition_regions(module_cluster):
+        await import_text(client, first, "water")
+        original = await client.get_memory(first, "drink")
+        replacement = {"id": "drink", "text": "tea", "replaces": original["etag"]}
+        await client.commit_write(first, "POST", "import", {"memories": [replacement]})
+        await wait_for_later_time(module_cluster, second, first)
+        await import_text(client, second, "coffee")
+        await client.patch_memory(second, "drink", {"metadata_patch": {"pinned": True}})
+    memory = await client.get_memory(first, "drink")
+    assert (memory["text"], memory["metadata"]) == ("tea", {"pinned": True})
+    assert memory["created_at"] == original["created_at"]
 
 
 async def test_erase_hides_later_import_of_cut_off_region(module_cluster):

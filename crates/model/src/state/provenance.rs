@@ -21,7 +21,7 @@ pub struct Provenance {
 
 impl From<ReplacedState> for Provenance {
     fn from(mut replaced: ReplacedState) -> Self {
-        replaced.revisions = replaced.revisions.select_fields(FieldId::can_conflict);
+        replaced.revisions = replaced.revisions.select_fields(FieldId::affects_positions);
         Self { replaced, ..Self::default() }
     }
 }
@@ -72,6 +72,16 @@ impl Position {
     /// Like `has_same_rank`, but an embedding can have been kept without its text.
     pub fn has_same_writer(self, other: Self) -> bool {
         self.rank.1 == other.rank.1
+    }
+
+    /// Whether only imports, or the write that started the generation, have written the value.
+    pub fn is_imported(self) -> bool {
+        self.rank.1.is_from_import()
+    }
+
+    /// Whether `revision` gives the value its rank.
+    pub fn has_revision(self, revision: Revision) -> bool {
+        self.rank.1 == revision
     }
 
     /// Whether this only bounds the position of a value that was unreadable.

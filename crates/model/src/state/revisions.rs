@@ -8,8 +8,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::limits::MAX_BATCH_OPERATIONS;
 use crate::{DateTime, Timestamp};
 
-/// Set in the timestamp of an imported text for which an update has written an embedding. That text
-/// then ranks above every unprotected import, and below every update of the text.
+/// Set in the timestamp of an import for whose text an update has written an embedding. Its values
+/// then rank above those of every unprotected import, and below those of every other update.
 const PROTECTED_IMPORT_BIT: u64 = 1 << 31;
 
 /// Names a part of a memory that updates write as a unit. The values are stored.
@@ -28,6 +28,9 @@ impl FieldId {
     pub const METADATA: Self = Self(3);
     pub const CREATED_AT: Self = Self(4);
     pub const UPDATED_AT: Self = Self(5);
+    /// The rank of a replacing or protected import as a whole. It selects `ROOT`, and is the least
+    /// rank of the metadata and of `created_at`, so that they come from the same import as the text.
+    pub const IMPORT: Self = Self(6);
 
     const METADATA_KEY_BIT: u64 = 1 << 63;
 
@@ -42,7 +45,12 @@ impl FieldId {
 
     /// Whether a write can be reported as lost in this field.
     pub fn can_conflict(self) -> bool {
-        self != Self::ROOT && self != Self::UPDATED_AT
+        !matches!(self, Self::ROOT | Self::UPDATED_AT | Self::IMPORT)
+    }
+
+    /// Whether the position of a value that can be lost depends on this field's revision.
+    pub fn affects_positions(self) -> bool {
+        self.can_conflict() || self == Self::IMPORT
     }
 
     /// Returns the larger field whose write also sets this one.
@@ -203,24 +211,35 @@ impl<'a> FieldRevisions<'a> {
         *self = kept.chain(fields.iter().map(|field| (*field, revision))).collect();
     }
 
-    /// Sets `PROTECTED_IMPORT_BIT` for an imported text, and keeps the revision of its embedding.
-    pub fn protect_imported_text(&mut self) {
+    /// Sets `PROTECTED_IMPORT_BIT` if the text is imported, and keeps the revision of its embedding.
+    pub fn protect_import(&mut self) {
         let mut source = self.get_revision(self.find_listed_field(FieldId::TEXT));
         if source != Revision::default() && source.is_from_import() {
             let others = self.iter().filter(|(field, _)| *field != FieldId::TEXT);
             source.timestamp.0 |= PROTECTED_IMPORT_BIT;
             *self = others.chain([(FieldId::TEXT, source)]).collect();
+            self.record_write([FieldId::IMPORT], source);
         }
     }
 
     pub(super) fn get_rank(&self, field: FieldId) -> Rank {
-        if field == FieldId::CREATED_AT && self.find_attempt_date().is_some() {
-            return Rank::default();
-        }
-        let field = if field == FieldId::TEXT { FieldId::EMBEDDING } else { field };
-        let container = field.get_container().map(|field| self.get_revision(field));
-        let latest = self.get_revision(field).max(container.unwrap_or_default());
-        (container.filter(|_| field == FieldId::EMBEDDING).unwrap_or(latest), latest)
+        let get_import = || self.get_revision(FieldId::IMPORT);
+        let latest = match field {
+            FieldId::TEXT | FieldId::EMBEDDING => {
+                let text = self.get_revision(FieldId::TEXT);
+                return (text, self.get_revision(FieldId::EMBEDDING).max(text));
+            }
+            FieldId::UPDATED_AT => self.get_revision(field),
+            FieldId::ROOT if self.get_revision(field).is_from_import() => get_import(),
+            // A repair can merge a put with imports. Among puts, the first table wins.
+            FieldId::ROOT => Revision::get_greatest_at(Timestamp(u64::MAX)),
+            FieldId::CREATED_AT if self.find_attempt_date().is_some() => get_import(),
+            _ => {
+                let container = field.get_container().map(|field| self.get_revision(field));
+                self.get_revision(field).max(container.unwrap_or_default()).max(get_import())
+            }
+        };
+        (latest, latest)
     }
 }
 
@@ -238,9 +257,6 @@ pub(super) fn find_field_source<'a, 'b: 'a>(
     tables: impl IntoIterator<Item = &'a FieldRevisions<'b>>,
     field: FieldId,
 ) -> usize {
-    if field == FieldId::ROOT {
-        return 0;
-    }
     let ranks = tables.into_iter().map(|table| table.get_rank(field)).enumerate();
     ranks.min_by_key(|(_, rank)| std::cmp::Reverse(*rank)).map_or(0, |(index, _)| index)
 }

@@ -83,12 +83,14 @@ fn iter_update_tables<'a, 'b>(
 }
 
 /// Returns the date of the earliest creation among `siblings`, if that is an attempt of the add that
-/// the first one descends from, and its attempts can differ. It replaces the dates of the others.
+/// supplies `created_at`, and its attempts can differ. It replaces the dates of the others.
 pub fn find_earliest_attempt_date(siblings: &[Sibling<'_>]) -> Option<DateTime> {
     let index = Lineage::find_creation_index(siblings.iter().map(|sibling| sibling.lineage));
     // Different imports of one id share a generation, but not their `ROOT` revision.
     let get_root = |index: usize| siblings[index].revisions.get_revision(FieldId::ROOT);
-    siblings[index].revisions.find_attempt_date().filter(|_| get_root(index) == get_root(0))
+    let has_same_root =
+        || get_root(index) == get_root(find_sibling_source(siblings, FieldId::CREATED_AT));
+    siblings[index].revisions.find_attempt_date().filter(|_| has_same_root())
 }
 
 /// Keeps those of a live memory's `entries` that supply its content, and gives them the result of

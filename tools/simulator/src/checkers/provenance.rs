@@ -91,7 +91,7 @@ impl Provenances {
     pub fn insert_merge(&mut self, merge: &Record, base: &Record) {
         let provenance = Provenance {
             write: WriteId::Merge,
-            root: self.find_provenance(base).and_then(|base| base.root),
+            root: self.0.get(&base.root_source_id).and_then(|base| base.root),
             written_fields: Vec::new(),
             late_fields: Vec::new(),
             kept_fields: Vec::new(),
@@ -154,7 +154,7 @@ impl Provenances {
             let held =
                 if record.is_update() { base.clone() } else { stored.map(|each| each.to_record()) };
             let held_root = (held.as_ref()).and_then(|held| {
-                derived.find_provenance(held).or(self.find_provenance(held))?.root
+                derived.0.get(&held.root_source_id).or(self.0.get(&held.root_source_id))?.root
             });
             let own_root =
                 if let WriteId::Add(_) = id { id } else { WriteId::Replacement(write.0) };

@@ -16,12 +16,14 @@ pub const METADATA: usize = 1;
 pub const CREATED_AT: usize = 2;
 pub const UPDATED_AT: usize = 3;
 /// The indexes of `METADATA_KEYS`.
-pub const KEY_FIELDS: Range<usize> = 4..FIELD_COUNT;
-pub const FIELD_COUNT: usize = 4 + METADATA_KEYS.len();
+pub const KEY_FIELDS: Range<usize> = 4..IMPORT;
+/// Has no value, but the rank of a replacing or protected import as a whole.
+pub const IMPORT: usize = 4 + METADATA_KEYS.len();
+pub const FIELD_COUNT: usize = IMPORT + 1;
 /// Selects the rank of the text without its embedding.
 pub const TEXT_ALONE: usize = FIELD_COUNT;
 /// The fields that a conflict can name. Among them, `TEXT` stands for the embedding.
-pub const REPORTED_FIELDS: [usize; FIELD_COUNT] = [TEXT_ALONE, TEXT, METADATA, CREATED_AT, 4, 5, 6];
+pub const REPORTED_FIELDS: [usize; 7] = [TEXT_ALONE, TEXT, METADATA, CREATED_AT, 4, 5, 6];
 
 /// Orders the updates of one generation. It is zero for the put or add that started it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -116,7 +118,7 @@ impl Fields {
 
     /// Ranks the values that no update has written as a write at `timestamp`.
     pub fn rank_initial_values(&mut self, timestamp: Timestamp) {
-        let orders = self.0.iter_mut().flat_map(|((text, latest), _)| [text, latest]);
+        let orders = self.0[..IMPORT].iter_mut().flat_map(|((text, latest), _)| [text, latest]);
         for order in orders.filter(|order| **order == UpdateOrder::default()) {
             order.timestamp = timestamp;
         }
@@ -131,14 +133,28 @@ impl Fields {
         values.has_attempt_date.then_some(values.created_at)
     }
 
-    /// Ranks an imported text above every unprotected one. `root` identifies the first import.
-    pub fn protect_imported_text(&mut self, root: WriterId) {
+    pub fn rank_import(&mut self, order: UpdateOrder) {
+        self.0[IMPORT].0 = (order, order);
+    }
+
+    /// Ranks the import of the text above every unprotected one. `root` identifies the first import.
+    pub fn protect_import(&mut self, root: WriterId) {
         let order = &mut self.0[TEXT].0.0;
         if *order == UpdateOrder::default() {
             order.tie_breaker = root;
         }
         if order.timestamp < PROTECTED_IMPORTS.start {
             order.timestamp.0 += PROTECTED_IMPORTS.start.0;
+            let order = *order;
+            self.rank_import(order);
+        }
+    }
+
+    /// Returns the rank that decides a merge. The imported values rank with their import.
+    pub fn get_merge_rank(&self, field: usize) -> FieldRank {
+        match field {
+            TEXT | TEXT_ALONE | UPDATED_AT => self.get_rank(field),
+            _ => self.get_rank(field).max(self.get_rank(IMPORT)),
         }
     }
 
@@ -221,6 +237,7 @@ pub fn is_named(changes: &MemoryChanges, field: usize) -> bool {
         METADATA => changes.metadata.is_some(),
         CREATED_AT => changes.created_at.is_some(),
         UPDATED_AT => true,
+        IMPORT => false,
         _ => {
             changes.metadata.is_some()
                 || changes.metadata_patch.iter().any(|patch| find_member(patch, field).is_some())

@@ -3,7 +3,7 @@
 use recallstore_model::FieldId;
 
 use super::Record;
-use super::fields::{CREATED_AT, FIELD_COUNT, Fields};
+use super::fields::{CREATED_AT, FIELD_COUNT, Fields, IMPORT};
 
 #[derive(Clone)]
 pub struct Memory<'a> {
@@ -32,7 +32,7 @@ impl<'a> Memory<'a> {
             // An update in the batch of its put is part of that put.
             if record.revision > record.generation {
                 for (field, source) in field_sources.iter_mut().enumerate() {
-                    if record.fields.get_rank(field) > source.fields.get_rank(field) {
+                    if record.fields.get_merge_rank(field) > source.fields.get_merge_rank(field) {
                         *source = record;
                     }
                 }
@@ -71,7 +71,8 @@ impl<'a> Memory<'a> {
     /// Returns the state that an update reads.
     pub fn to_record(&self) -> Record {
         let (fields, creation) = (self.merge_fields(), self.creation_source.creation);
-        Record { fields, creation, ..self.winner.clone() }
+        let root_source_id = self.field_sources[IMPORT].get_id();
+        Record { fields, creation, root_source_id, ..self.winner.clone() }
     }
 
     /// Yields the entries that a read needs whole, some of them repeatedly.

@@ -26,6 +26,8 @@ pub struct Record {
     pub request_timestamp: Timestamp,
     pub fields: Fields,
     pub order: UpdateOrder,
+    /// The entry whose put, add or import this state descends from. Only a merge names another one.
+    pub root_source_id: EntryId,
 }
 
 impl Record {
@@ -47,6 +49,7 @@ impl Record {
             request_timestamp: timestamp,
             fields: Fields::new(Values::new(changes, None, entry, dimension)),
             order: UpdateOrder::default(),
+            root_source_id: get_entry_id(entry),
         }
     }
 
@@ -72,7 +75,7 @@ impl Record {
             let root = self.entry.as_entry().field_revisions().get_revision(FieldId::ROOT);
             let is_imported = root != Revision::default() && root.is_from_import();
             if is_imported && changes.text.is_none() && changes.embedding.is_some() {
-                fields.protect_imported_text(root.writer);
+                fields.protect_import(root.writer);
             }
         }
         Self {
@@ -81,6 +84,7 @@ impl Record {
             request_timestamp: timestamp,
             fields,
             order,
+            root_source_id: get_entry_id(entry),
             ..*self
         }
     }
@@ -93,8 +97,11 @@ impl Record {
         dimension: usize,
     ) -> Self {
         let previous = self.fields.get_rank(UPDATED_AT).1.timestamp;
-        let record =
+        let mut record =
             self.apply_update((0, entry), changes, Some(Timestamp(previous.0 + 1)), dimension);
+        if self.precedes_update(record.order.timestamp) {
+            record.fields.rank_import(record.order);
+        }
         Self { request_timestamp: entry.timestamp(), ..record }
     }
 
@@ -144,7 +151,7 @@ impl Record {
     }
 
     pub fn get_position(&self, field: usize) -> Position {
-        let (text, latest) = self.fields.get_rank(field);
+        let (text, latest) = self.fields.get_merge_rank(field);
         let [text, latest] = [text, latest].map(|order| {
             if self.precedes_update(order.timestamp) { order } else { UpdateOrder::default() }
         });

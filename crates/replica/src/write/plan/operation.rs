@@ -69,7 +69,8 @@ pub(super) fn apply_update<'a>(
         fields.metadata = apply_patch(&fields.metadata, patch).0.into();
     }
     let embedding = inherits_no_embedding.then_some(FieldId::EMBEDDING);
-    fields.revisions.record_write(written.iter().copied().chain(embedding), revision);
+    let import = revision.is_from_import().then_some(FieldId::IMPORT);
+    fields.revisions.record_write(written.iter().copied().chain(embedding).chain(import), revision);
     if let Some(later_state) = later_state {
         tracing::debug!("keeping fields that are later than a repeated update");
         let embedding = later_state.revisions.get_revision(FieldId::EMBEDDING);
@@ -81,7 +82,7 @@ pub(super) fn apply_update<'a>(
         fields = Fields::merge_states(&[later_state, fields]);
     }
     if written.contains(&FieldId::EMBEDDING) {
-        fields.revisions.protect_imported_text();
+        fields.revisions.protect_import();
     }
     // The metadata of an import can be the result of a merge, and was validated as such.
     if !revision.is_from_import() {
