@@ -92,7 +92,7 @@ async def test_text_and_metadata_come_from_one_import(module_cluster):
         assert lost_origin.startswith(second.name), f"the live {field} is reported as lost"
     # The index merges the entries by itself, and an erasure stores the merge.
     for _ in range(2):
-        query = {"text": "tea", "filter": {"source": "tea", "$created_at": created_at}}
+        query = {"keywords": "tea", "filter": {"source": "tea", "$created_at": created_at}}
         found = await client.send_until_ok(second, "POST", "search", query)
         assert len(found["results"]) == 1
         await purge_replicas(module_cluster)
