@@ -31,6 +31,8 @@ import {
 
 const INITIAL_BACKOFF_MS = 20;
 const MAX_BACKOFF_MS = 1000;
+/** It exceeds the 4 s for which a replica lets a write with an ETag wait for its members. */
+const MIN_ETAG_ATTEMPT_TIMEOUT_MS = 5000;
 const TIME_REQUEST: Request = { target: "/v1/status", assistant: "" };
 
 export interface Request {
@@ -45,6 +47,8 @@ export interface Request {
   isLookup?: boolean;
   write?: WriteAttempts;
   putIds?: readonly string[];
+  /** The `ifMatch` of each operation. */
+  preconditions?: readonly (string | undefined)[];
   /** Set for a write whose receipt would not show that its time precedes an earlier write. */
   requiresNewTime?: boolean;
 }
@@ -124,6 +128,9 @@ export class Call {
     const selection: ShardSelection = { requiredIds: [], preferredIds: [] };
     let urls = this.#transport.rankUrls();
     let attemptTimeoutMs = this.#transport.attemptTimeoutMs;
+    if (request.preconditions?.some((each) => (each ?? "*") !== "*")) {
+      attemptTimeoutMs = Math.max(attemptTimeoutMs, MIN_ETAG_ATTEMPT_TIMEOUT_MS);
+    }
     let backoffMs = INITIAL_BACKOFF_MS;
     let requiredTime: string | undefined;
     let reportedError: ErrorDetail | undefined;

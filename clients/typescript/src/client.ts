@@ -84,7 +84,7 @@ export class Client {
     if (this.#embed) fields = await this.#addEmbedding(fields, options.signal);
     const body = encodeBody(encodeFields(fields));
     const headers = { "If-Match": checkHeader("ifMatch", ifMatch) };
-    return this.#sendWrite({ target, assistant, body, headers }, options);
+    return this.#sendWrite({ target, assistant, body, headers, preconditions: [ifMatch] }, options);
   }
 
   /** Replaces the given fields of an existing memory. */
@@ -273,6 +273,7 @@ export class Client {
     if (this.#embed) operations = await addEmbeddings(operations, this.#embed, options.signal);
     const request = buildRequest(assistant, "/batch", { operations: operations.map(encodeFields) });
     request.putIds = operations.flatMap((each) => (each.op === "put" ? [each.id] : []));
+    request.preconditions = operations.map((each) => (each.op === "update" ? each.ifMatch : "*"));
     return (await this.#sendWrite<{ receipts: types.Receipt[] }>(request, options)).receipts;
   }
 

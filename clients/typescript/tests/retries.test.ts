@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { UnavailableError, UnknownOutcomeError } from "recallstore";
+import { PreconditionFailedError, UnavailableError, UnknownOutcomeError } from "recallstore";
 import {
   buildRefusal,
   catchError,
@@ -150,4 +150,23 @@ test("only the part of a whole assistant has a nonce, and only that of a generat
     const part = client.token.split(",").find((each) => each.startsWith("AA~"));
     assert.deepEqual(part?.split("~").slice(3), expected, idempotencyKey);
   }
+});
+
+test("a write with an ETag outlasts the lock timeout of its replica", async () => {
+  const createSlowClient = () =>
+    createClient({
+      timeoutMs: 60_000,
+      attemptTimeoutMs: 2500,
+      fetch: interceptWrites(async (_url, init, index) => {
+        if (index > 0) return buildRefusal(412, "precondition_failed");
+        await setTimeout(4000, undefined, { signal: init.signal ?? undefined });
+        return buildRefusal(429, "overloaded");
+      }),
+    });
+  const ifMatch = "0".repeat(32);
+  const writes = [
+    createSlowClient().putMemory("ada", "counter", "1", { ifMatch }),
+    createSlowClient().updateMemory("ada", "counter", { text: "1", ifMatch }),
+  ];
+  await Promise.all(writes.map((write) => catchError(write, PreconditionFailedError)));
 });
