@@ -1,7 +1,9 @@
 """mem0's deletes and updates that meet refusals, partitions or other writers."""
 
+import asyncio
 import contextlib
 import contextvars
+import threading
 import uuid
 
 import pytest
@@ -11,7 +13,7 @@ from clients.python.tests.test_mem0 import install_scripted_models
 from recallstore import Prefix, RecallstoreError
 from recallstore.mem0 import register_provider
 from recallstore.mem0._entity_links import plan_link_removal
-from tools.regressions.known_issues import check_promise
+from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.partitions import partition_regions, wait_for_later_time
 from tools.regressions.python_client import open_python_client
 from tools.regressions.support import DIMENSION, ApiClient
@@ -215,6 +217,44 @@ async def test_concurrent_deletes_of_all_links_remove_entity(module_cluster, mem
     assert not has_stored_entity(memories[0])
 
 
+@mark_known_issue("each side keeps the name for the other link, and no client runs at the heal")
+async def test_deletes_in_a_partition_leave_no_stored_entity(module_cluster, memories, add_fact):
+    memory_ids = [add_fact(memories[0], text) for text in ("In Oslo", "From Oslo")]
+    assert memories[1].entity_store
+    async with partition_regions(module_cluster):
+        for memory, memory_id in zip(memories, memory_ids, strict=True):
+            memory.delete(memory_id)
+    with check_promise():
+        assert not has_stored_entity(memories[0])
+
+
+async def test_concurrent_deletes_in_connected_regions_leave_no_stored_entity(
+    module_cluster, memories, add_fact, monkeypatch
+):
+    memory_ids = [add_fact(memories[0], text) for text in ("In Oslo", "From Oslo")]
+    assert memories[1].entity_store
+    await module_cluster.wait_until_replicated()
+    barrier, unplanned_ids = threading.Barrier(2, timeout=60), set(memory_ids)
+
+    def plan_together(entity, memory_id):
+        if memory_id in unplanned_ids:
+            unplanned_ids.remove(memory_id)
+            barrier.wait()
+        return plan_link_removal(entity, memory_id)
+
+    monkeypatch.setattr("recallstore.mem0._store.plan_link_removal", plan_together)
+    links = module_cluster.get_boundary_links(module_cluster.get_region("r1"))
+    with contextlib.ExitStack() as delays:
+        for link in links:
+            module_cluster.network.set_delay(link, 0.15)
+            delays.callback(module_cluster.network.set_delay, link, 0)
+        pairs = zip(memories, memory_ids, strict=True)
+        await asyncio.gather(*(asyncio.to_thread(memory.delete, id) for memory, id in pairs))
+    await module_cluster.wait_until_replicated()
+    assert not unplanned_ids
+    assert not has_stored_entity(memories[0])
+
+
 async def test_delete_during_a_removal_of_the_other_link_removes_entity(
     memories, add_fact, monkeypatch
 ):
@@ -224,7 +264,7 @@ async def test_delete_during_a_removal_of_the_other_link_removes_entity(
 
     def delete_after_plan(entity, memory_id):
         operation = plan_link_removal(entity, memory_id)
-        if memory_id == first_id:
+        if memory_id == first_id and memory.get(second_id):
             contextvars.Context().run(memory.delete, second_id)
         return operation
 

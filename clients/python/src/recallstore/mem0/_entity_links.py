@@ -2,7 +2,8 @@
 
 mem0 appends to a list that it has read, and of concurrent writes of one key only one survives.
 An entity's delete beats a concurrent link, so both have an ETag. Where that cannot exclude the
-delete, as in a partition, the link also gets an entity record of its own.
+delete, as in a partition, the link also gets an entity record of its own. A link's removal has an
+ETag too, so that one of several concurrent removals finds the last link and deletes the entity.
 """
 
 import contextlib
@@ -59,7 +60,7 @@ def plan_link_removal(entity: Memory, memory_id: str) -> list[Update | Delete]:
     patch: dict[str, Any] = {LINK_PREFIX + memory_id: None}
     if memory_id in (listed_ids := entity.metadata.get(LIST_KEY, ())):
         patch[LIST_KEY] = [id for id in listed_ids if id != memory_id]
-    return [Update(entity.id, metadata_patch=patch)]
+    return [Update(entity.id, metadata_patch=patch, if_match=entity.etag)]
 
 
 def is_unlinked(entity: Memory) -> bool:

@@ -10,7 +10,16 @@ from typing import Any, TypeVar
 
 from mem0.vector_stores.base import VectorStoreBase
 
-from recallstore import Client, Delete, Embedding, Memory, PreconditionFailedError, Put
+from recallstore import (
+    Client,
+    Delete,
+    Embedding,
+    Memory,
+    PreconditionFailedError,
+    Put,
+    UnavailableError,
+    Update,
+)
 from recallstore._adapter_reads import (
     create_cluster_reader,
     list_newest_memories,
@@ -314,18 +323,27 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         if not self._get_entity_owner() or (memory_id := unlinked_id.get()) is None:
             return False
         for layout in self._open_layouts():
-            for attempt_number in range(1, MAX_UPDATE_ATTEMPTS + 1):
+            for _ in range(MAX_UPDATE_ATTEMPTS):
                 try:
-                    self._remove_link(layout, entity_id, memory_id)
+                    self._remove_link(layout, entity_id, memory_id, needs_etag=True)
                     break
                 except PreconditionFailedError:
-                    if attempt_number == MAX_UPDATE_ATTEMPTS:
-                        raise
+                    continue
+                except UnavailableError:
+                    self._remove_link(layout, entity_id, memory_id, needs_etag=False)
+                    break
+            else:
+                self._remove_link(layout, entity_id, memory_id, needs_etag=False)
         return True
 
-    def _remove_link(self, layout: Layout, entity_id: str, memory_id: str) -> None:
+    def _remove_link(
+        self, layout: Layout, entity_id: str, memory_id: str, *, needs_etag: bool
+    ) -> None:
+        """Without `needs_etag`, the patch of a link succeeds despite contention or a slow link."""
         if entity := layout.find_memory(entity_id):
             batch = plan_link_removal(entity, memory_id)
+            if not needs_etag and isinstance(patch := batch[-1], Update):
+                batch = [replace(patch, if_match="*")]
             write_groups(self._client, entity.assistant, [batch])
             if isinstance(batch[-1], Delete):
                 layout.delete_locator(entity_id)
