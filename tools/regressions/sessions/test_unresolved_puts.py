@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import zlib
 
 import aiohttp
 import pytest
@@ -145,3 +146,33 @@ async def test_unknown_put_undoes_no_update_of_a_client_with_its_token(tmp_path,
         # A replica that holds the put needs no other member, also for an id that it did not write.
         async with partition_regions(cluster):
             await api.patch_memory(local, "food", patch, token=token)
+
+
+async def test_put_in_transit_undoes_no_update_of_its_session(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        api, (local, remote) = ApiClient(cluster), cluster.replicas[::2]
+        tokens = {id: (await api.put_memory(local, id, "water"))["token"] for id in ("a", "b")}
+        await cluster.wait_until_replicated()
+        await cluster.wait_until_connected()
+        put_key = await api.create_timestamped_key(local)
+        for id in tokens:
+            id_hash = zlib.crc32(f"{ASSISTANT}\0{id}".encode())
+            tokens[id] += f",AA~{put_key.split('.')[1]}~{id_hash}"
+        patch = {"metadata_patch": {"pinned": True}}
+        # An update is acknowledged if that put never arrives.
+        await api.patch_memory(local, "b", patch, token=tokens["b"])
+
+        options = {"token": tokens["a"], "idempotency_key": await api.create_timestamped_key(local)}
+        links = cluster.get_boundary_links(cluster.get_region("r1"))
+        with cluster.network.limit_bandwidth(links, 100_000):
+            # The backlog delays the update, so the put arrives on a replica that lacks it.
+            puts = [{"op": "put", "id": str(index), "text": "x" * 60_000} for index in range(60)]
+            await ApiClient(cluster, "bulk").commit_batch(local, puts)
+            update = await api.send_once(local, "PATCH", "memories/a", patch, **options)
+            await api.put_memory(remote, "a", "tea", idempotency_key=put_key)
+        await cluster.wait_until_replicated()
+        if update.code != "ok":
+            assert update.code == "replication_timeout"
+            await api.patch_memory(local, "a", patch, **options)
+        memory = await api.get_memory(local, "a")
+        assert (memory["text"], memory["metadata"]) == ("tea", {"pinned": True})

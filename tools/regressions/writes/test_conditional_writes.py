@@ -6,7 +6,9 @@ import contextlib
 import itertools
 import uuid
 
-from tools.regressions.partitions import cut_off_regions
+import pytest
+
+from tools.regressions.partitions import cut_off_regions, partition_regions
 from tools.regressions.support import ApiClient, run_cluster
 
 # An assistant's name must not matter, so each test uses several.
@@ -125,6 +127,66 @@ async def test_etag_that_was_used_in_a_partition_fails_before_the_backlog_arrive
         await cluster.wait_until_replicated()
         for client, etag in counters:
             assert (await send_update(client, second, etag)).code == "precondition_failed"
+
+
+@contextlib.asynccontextmanager
+async def stop_replica(replica, fault):
+    if fault == "pause":
+        with replica.pause_process():
+            yield
+    else:
+        await replica.kill()
+        yield
+        replica.start()
+
+
+@pytest.mark.parametrize("fault", ["pause", "crash"])
+async def test_write_without_a_second_copy_is_no_second_winner_after_its_return(tmp_path, fault):
+    async with run_two_regions(tmp_path) as cluster:
+        counters, (first, second) = await create_counters(cluster), cluster.replicas[::2]
+        (client, etag), text = counters[0], "x" * 60_000
+        key = await client.create_timestamped_key(first)
+
+        def send_attempt(replica):
+            request = "PATCH", "memories/n", {"text": text}
+            return client.send_once(replica, *request, if_match=etag, idempotency_key=key)
+
+        async def is_stored():
+            return (await client.get_memory(first, "n"))["text"] == text
+
+        # The requests for the lock pass, but the entry does not.
+        cluster.network.silence_links(cluster.get_boundary_links([first]), after_bytes=30_000)
+        first_attempt = asyncio.create_task(send_attempt(first))
+        await cluster.wait_until("commit of the update", is_stored)
+        async with stop_replica(first, fault):
+            await client.patch_memory(second, "n", {"text": "second"}, if_match=etag)
+            cluster.network.heal_links()
+        assert (await first_attempt).code != "ok"
+        await cluster.wait_until_replicated()
+        await cluster.wait_until_connected()
+        for replica in (first, second):
+            repeat = await send_attempt(replica)
+            assert repeat.code == "replication_timeout"
+            assert "same ETag" in repeat.body["error"]["message"]
+
+
+async def test_repeat_of_the_only_winner_gets_its_receipt(tmp_path):
+    async with run_two_regions(tmp_path) as cluster:
+        (client, etag), *_ = await create_counters(cluster)
+        first, second = cluster.replicas[::2]
+        options = {"if_match": etag, "idempotency_key": await client.create_timestamped_key(first)}
+        # Neither another attempt, nor an update without an ETag, nor the next increment is a rival.
+        async with partition_regions(cluster):
+            for replica in (first, second):
+                await client.patch_memory(replica, "n", {"text": "1"}, **options)
+            await client.patch_memory(second, "n", {"metadata_patch": {"pinned": True}})
+        etag = (await client.get_memory(second, "n"))["etag"]
+        await client.patch_memory(second, "n", {"text": "2"}, if_match=etag)
+        for replica in (first, second):
+            repeat = await client.send_once(
+                replica, "PATCH", "memories/n", {"text": "1"}, **options
+            )
+            assert (repeat.code, repeat.body.get("replayed")) == ("ok", True)
 
 
 async def test_update_does_not_wait_for_the_backlog_of_a_slow_link(tmp_path):

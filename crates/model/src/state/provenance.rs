@@ -138,6 +138,12 @@ impl FieldWriter {
 }
 
 impl Entry<'_> {
+    /// Returns the state whose ETag this update has matched. See [`Revision::for_matched_state`].
+    pub fn find_matched_state(self) -> Option<Revision> {
+        let state = self.replaced_state()?.revisions.get_revision(FieldId::MATCHED_STATE);
+        (state != Revision::default()).then_some(state)
+    }
+
     /// Returns the entry that wrote this one's value of `field`.
     pub(super) fn find_field_writer(self, field: FieldId) -> (Incarnation, Sequence) {
         let listed = self.field_revisions().find_listed_field(field);

@@ -6,7 +6,7 @@ use bytemuck::{Pod, Zeroable};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::limits::MAX_BATCH_OPERATIONS;
-use crate::{DateTime, Timestamp};
+use crate::{DateTime, EntityTag, Timestamp};
 
 /// Set in the timestamp of an import for whose text an update has written an embedding. Its values
 /// then rank above those of every unprotected import, and below those of every other update.
@@ -31,6 +31,8 @@ impl FieldId {
     /// The rank of a replacing or protected import as a whole. It selects `ROOT`, and is the least
     /// rank of the metadata and of `created_at`, so that they come from the same import as the text.
     pub const IMPORT: Self = Self(6);
+    /// Only among the replaced revisions of an update: the state whose ETag it has matched.
+    pub const MATCHED_STATE: Self = Self(7);
 
     const METADATA_KEY_BIT: u64 = 1 << 63;
 
@@ -45,7 +47,7 @@ impl FieldId {
 
     /// Whether a write can be reported as lost in this field.
     pub fn can_conflict(self) -> bool {
-        !matches!(self, Self::ROOT | Self::UPDATED_AT | Self::IMPORT)
+        !matches!(self, Self::ROOT | Self::UPDATED_AT | Self::IMPORT | Self::MATCHED_STATE)
     }
 
     /// Whether the position of a value that can be lost depends on this field's revision.
@@ -102,6 +104,11 @@ impl Revision {
     /// ETag cover that date, and has no rank.
     pub fn for_attempt_date(date: DateTime) -> Self {
         Self { timestamp: Timestamp(0), writer: WriterId(!date.0.cast_unsigned()) }
+    }
+
+    /// Identifies the state with `entity_tag`, whose latest write has `timestamp`.
+    pub fn for_matched_state(timestamp: Timestamp, entity_tag: EntityTag) -> Self {
+        Self { timestamp, writer: WriterId(xxh3_64(&entity_tag.0.to_le_bytes())) }
     }
 
     /// Whether an update with this revision is later than the write that started `generation`. The

@@ -38,6 +38,7 @@ use super::route::parse_route;
 use super::route::{Parameters, Route};
 use super::routing_headers::RoutingHeaders;
 use super::upload::Upload;
+use super::write_confirmation::WriteConfirmer;
 use super::{ApiResult, headers, lost_writes, openapi, repeats, response, route};
 use crate::activity::ActivityLog;
 use crate::admission::pools::Pools;
@@ -166,6 +167,7 @@ impl Api {
                 host: host.clone(),
                 member_sync,
                 locker,
+                confirmer: WriteConfirmer { replica: replica.clone(), member_sync, locker },
             },
             keys: KeyHandler {
                 replica: replica.clone(),

@@ -11,7 +11,9 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use recallstore_model::{Dependencies, ErrorCode, Incarnation, ReplicaName, Sequence, StoreError};
-use recallstore_replica::{ExecutionMode, Link, PreparedWrite, Replica, RequestResult};
+use recallstore_replica::{
+    ExecutionMode, Link, PreparedWrite, Replica, RequestResult, VersionBound,
+};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -87,6 +89,15 @@ impl EntityTagLocker {
             write = executor.call_replica(workload, prepare.clone()).await?;
         }
         Ok((write, None))
+    }
+
+    /// Waits until the writes that hold the lock of one of `bounds` on a linked member are visible
+    /// there. No version may be above `bounds`.
+    pub(super) async fn wait_for_lock_holders(&self, bounds: Vec<VersionBound>) -> ApiResult<()> {
+        let lock = self.memory_locks.request_lock(bounds.iter().map(|bound| bound.key));
+        let query = LockQuery { ticket_number: lock.ticket_number(), bounds };
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        self.wait_for_lock(&lock, query, &Dependencies::default(), deadline).await.map(drop)
     }
 
     /// Returns `None` once all linked members have granted `lock`, or else the later versions of a

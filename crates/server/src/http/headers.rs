@@ -38,6 +38,7 @@ pub(super) fn parse_write_options(
         is_first_attempt: parse_flag_header(headers, Header::FirstAttempt, "Recall-First-Attempt")?,
         durability,
         unresolved_puts: Vec::new(),
+        ignores_stored_attempt: false,
         received_at: Some(host.get_monotonic_time()),
     })
 }

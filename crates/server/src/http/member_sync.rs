@@ -11,10 +11,11 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use recallstore_api::Watermark;
 use recallstore_model::{
-    ErrorCode, ReplicaName, StoreError, Timestamp, TimestampedKey, VersionVector,
+    ErrorCode, Incarnation, ReplicaName, Sequence, StoreError, Timestamp, TimestampedKey,
+    VersionVector,
 };
 use recallstore_replica::{PreparedWrite, Replica, RequiredWrites, WriteOptions};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::ApiResult;
 use crate::admission::pools::Pools;
@@ -25,6 +26,8 @@ use crate::peer::rpc::PeerRequest;
 const SYNC_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a later page of an export, or the retry of a refused write, can reuse a wait.
 const SYNC_LIFETIME: Duration = Duration::from_secs(1);
+/// The pause before a member that lacks a required entry is asked again.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The result of one wait. It stays true, because the watermark never falls.
 #[derive(Clone)]
@@ -73,10 +76,22 @@ impl MemberSyncer {
     }
 
     pub async fn sync_with_members(&self) -> ApiResult<MemberSync> {
+        self.sync_with_holders(None).await
+    }
+
+    /// Waits until every member holds `entry`, and then for what each of them held at that time.
+    pub async fn sync_after_replication(&self, entry: (Incarnation, Sequence)) -> ApiResult<()> {
+        self.sync_with_holders(Some(entry)).await?.check_writes(RequiredWrites::Stored)
+    }
+
+    async fn sync_with_holders(
+        &self,
+        entry: Option<(Incarnation, Sequence)>,
+    ) -> ApiResult<MemberSync> {
         self.replica.check_ready()?;
         let deadline = Instant::now() + SYNC_TIMEOUT;
         let find_uncovered = async |name| {
-            let is_covered = self.wait_for_member(name, deadline).await;
+            let is_covered = self.wait_for_member(name, entry, deadline).await;
             (!is_covered).then_some(name)
         };
         let names = self.replica.get_status().peers.into_iter().map(|peer| peer.name);
@@ -104,14 +119,27 @@ impl MemberSyncer {
         sync.check_writes(write.get_required_writes())
     }
 
-    /// Returns whether the watermark has reached that of member `name` before `deadline`.
-    async fn wait_for_member(&self, name: ReplicaName, deadline: Instant) -> bool {
-        let request = PeerRequest::GetWatermark;
-        let call = self.host.call_peer::<Watermark>(&self.replica, name, &request);
-        let Ok(Ok(target)) = timeout_at(deadline, call).await else { return false };
+    /// Returns whether the watermark has reached that of member `name` before `deadline`. The
+    /// member's watermark counts only once it includes `required_entry`.
+    async fn wait_for_member(
+        &self,
+        name: ReplicaName,
+        required_entry: Option<(Incarnation, Sequence)>,
+        deadline: Instant,
+    ) -> bool {
+        let target = loop {
+            let request = PeerRequest::GetWatermark;
+            let call = self.host.call_peer::<Watermark>(&self.replica, name, &request);
+            let Ok(Ok(watermark)) = timeout_at(deadline, call).await else { return false };
+            let target = VersionVector::from(&watermark);
+            if required_entry.is_none_or(|(origin, sequence)| target.contains(origin, sequence)) {
+                break target;
+            }
+            sleep(POLL_INTERVAL).await;
+        };
         let held = self.replica.get_status().watermark;
         let (waiters, max_count) = (&self.host.token_waiters, self.pools.max_token_waiter_count);
-        let missing = VersionVector::from(&target)
+        let missing = target
             .iter()
             .map(|(origin, last)| (origin.incarnation, last))
             .filter(|&(origin, last)| !held.contains(origin, last))
@@ -129,6 +157,10 @@ impl MemberSyncer {
 impl MemberSync {
     fn is_recent(&self) -> bool {
         self.finished_at.elapsed() < SYNC_LIFETIME
+    }
+
+    pub fn covers_member(&self, name: ReplicaName) -> bool {
+        !self.uncovered_members.contains(&name)
     }
 
     /// Adds the uncovered members to the sorted `unreached_replicas` of a response.
