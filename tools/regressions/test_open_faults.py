@@ -7,7 +7,7 @@ from tools.harness.ports import reserve_ports
 from tools.harness.sharded_cluster import run_sharded_cluster
 from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.partitions import partition_regions, wait_for_later_time
-from tools.regressions.support import DIMENSION, ApiClient, purge_replicas, run_cluster
+from tools.regressions.support import ApiClient, purge_replicas, run_cluster
 
 
 @mark_known_issue("each side of a partition must take writes")
@@ -32,22 +32,6 @@ async def test_cut_off_region_serves_no_erased_memory(tmp_path):
             response = await client.send_once(second, "GET", "memories/m")
         with check_promise():
             assert response.code != "ok"
-
-
-@mark_known_issue("an embedding ranks by its text, and so below the other attempt's text")
-async def test_batch_with_an_opaque_key_is_not_reported_as_lost_to_itself(tmp_path):
-    update = {"op": "update", "id": "m", "embedding": [1.0] * DIMENSION}
-    updates = [update, update | {"text": "coffee"}]
-    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
-        client, writers = ApiClient(cluster), cluster.replicas[::2]
-        await client.put_memory(writers[0], "m", "tea")
-        async with partition_regions(cluster):
-            for replica in writers:
-                await wait_for_later_time(cluster, replica, writers[0])
-                await client.commit_batch(replica, updates, idempotency_key="opaque")
-        trace = await client.send_until_ok(writers[0], "GET", "memories/m/trace")
-        with check_promise():
-            assert trace["conflicts"] == []
 
 
 @mark_known_issue("a resumed replica can copy the keys of an outdated one", is_deterministic=False)

@@ -4,7 +4,7 @@ import pytest
 
 from tools.regressions.known_issues import check_promise
 from tools.regressions.partitions import connect_regions, partition_regions, wait_for_later_time
-from tools.regressions.support import ApiClient, poll_until, run_cluster
+from tools.regressions.support import DIMENSION, ApiClient, poll_until, run_cluster
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -104,3 +104,17 @@ async def test_retried_write_is_counted_once(tmp_path):
         conflict_count = await fetch_conflict_count(cluster, winner)
         with check_promise():
             assert conflict_count == 2
+
+
+async def test_batch_with_an_opaque_key_is_not_reported_as_lost_to_itself(tmp_path):
+    update = {"op": "update", "id": "m", "embedding": [1.0] * DIMENSION}
+    updates = [update, update | {"text": "coffee"}]
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, writers = ApiClient(cluster), cluster.replicas[::2]
+        await client.put_memory(writers[0], "m", "tea")
+        async with partition_regions(cluster):
+            for replica in writers:
+                await wait_for_later_time(cluster, replica, writers[0])
+                await client.commit_batch(replica, updates, idempotency_key="opaque")
+        trace = await client.send_until_ok(writers[0], "GET", "memories/m/trace")
+        assert trace["conflicts"] == []

@@ -79,6 +79,10 @@ impl Position {
         self.rank.1.is_from_import()
     }
 
+    pub fn is_imported_in(self, generation: Timestamp) -> bool {
+        self.generation == generation && self.is_imported()
+    }
+
     /// Whether `revision` gives the value its rank.
     pub fn has_revision(self, revision: Revision) -> bool {
         self.rank.1 == revision

@@ -31,8 +31,14 @@ fn run_history(seed: u64) {
     let mut cluster = Simulation::start_cluster(&[2, 2, 2]);
     let mut entity_tags = [None; WRITERS.len()];
     for round in 0..2 {
-        cluster.partition_nodes(&[0, 1], UNTIL_HEALED);
-        cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+        // A region can also hear another one that does not hear it.
+        for (sender, receiver) in [(0, 2), (0, 4), (2, 0), (2, 4), (4, 0), (4, 2)] {
+            if rng.u32(..5) > 0 {
+                for (from, to) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+                    cluster.block_traffic(sender + from, receiver + to, UNTIL_HEALED);
+                }
+            }
+        }
         for step in 0..rng.usize(2..10) {
             let region = rng.usize(..WRITERS.len());
             let is_import = round == 0 && entity_tags[region].is_none() || rng.u32(..5) == 0;
