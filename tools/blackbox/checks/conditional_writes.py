@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 from tools.blackbox.checks.events import Attempt
 from tools.blackbox.checks.history import ClusterHistory, TenantHistory
-from tools.harness.recording import Outcome
 
 RECONNECT_S = 2.5
 """How long after the end of a fault its links may still be closed."""
@@ -25,7 +24,7 @@ class Outage(NamedTuple):
     start: float
     end: float
     is_stopped: bool
-    """Whether `replica` had no process, and so could acknowledge nothing."""
+    """Whether `replica` had no process."""
 
     def shares_link(self, other: "Outage") -> bool:
         return len({self.replica, self.peer, other.replica, other.peer} - {None}) <= 2
@@ -64,46 +63,72 @@ def exclude_reconnections(outages: list[Outage]) -> list[Outage]:
     return remaining
 
 
-def is_hidden_from(outages: list[Outage], write: Attempt, rival: Attempt) -> bool:
-    """Whether the replica of `rival` can have been unable to learn of `write`."""
-    unreached, is_origin_running = set(), False
+class Winner(NamedTuple):
+    """A write with an ETag that some attempt has acknowledged, also by a replayed receipt."""
+
+    commits: list[Attempt]
+    acknowledgement: Attempt
+    """The first one."""
+
+
+def is_hidden_from(outages: list[Outage], write: Winner, rival: Attempt) -> bool:
+    """Whether the replica that acknowledged `rival` can have been unable to learn of `write`.
+
+    A crash or pause of one replica excuses nothing, because it acknowledges nothing meanwhile.
+    """
+    unreached, cut_off = set[str | None](), set[str | None]()
     for outage in outages:
         if outage.start > rival.end or outage.end < rival.start:
             continue
-        if outage.replica == rival.replica and outage.peer is None:
-            if not outage.is_stopped:
-                # A pause closes all links of the replica.
-                return True
-        elif outage.peer in (None, rival.replica) or outage.replica == rival.replica:
-            name = outage.peer if outage.replica == rival.replica else outage.replica
-            unreached.add(name)
-            is_origin_running |= name == write.replica and not outage.is_stopped
-    if write.replica == rival.replica:
-        # Only a process that has replaced the origin can lack its write.
-        return write.process_start != rival.process_start and bool(unreached)
-    if write.replica not in unreached or write.start > rival.end:
-        return False
-    # An acknowledged write has a second copy, which the rival must ask too.
-    is_unacknowledged = write.outcome is not Outcome.ACKNOWLEDGED
-    return (
-        is_unacknowledged or len(unreached) >= 2 or (is_origin_running and write.end > rival.start)
-    )
+        if outage.peer is None:
+            unreached |= {outage.replica} - {rival.replica}
+        elif rival.replica in (outage.replica, outage.peer):
+            cut_off |= {outage.replica, outage.peer} - {rival.replica}
+    unreached |= cut_off
+    acknowledgement = write.acknowledgement
+    overlaps = acknowledgement.start < rival.end and rival.start < acknowledgement.end
+
+    def is_commit_hidden(commit: Attempt) -> bool:
+        if commit.replica == rival.replica:
+            # Only a process that has replaced the origin can lack its write.
+            return commit.process_start != rival.process_start and bool(unreached)
+        # An acknowledged write has a second copy, which the rival must ask too.
+        is_concurrent = overlaps and commit.replica in cut_off
+        return commit.replica in unreached and (len(unreached) >= 2 or is_concurrent)
+
+    earlier_commits = [commit for commit in write.commits if commit.start <= rival.end]
+    return bool(earlier_commits) and all(map(is_commit_hidden, earlier_commits))
+
+
+def list_entity_tags(attempt: Attempt) -> set[str]:
+    """Returns the ETags in the header `If-Match` and in the operations of a batch."""
+    tags = [
+        each.get("if_match") for each in (attempt.fields, *attempt.fields.get("operations", ()))
+    ]
+    return {tag.strip('"') for tag in tags if tag and tag != "*"}
 
 
 def check_single_winners(history: TenantHistory) -> Iterator[str]:
-    """A write has won if one of its attempts was acknowledged, also by a replayed receipt."""
-    winner_keys = {each.fields["key"] for each in history.attempts if each.status == 200}
-    commits = defaultdict(list)
+    attempts_by_key = defaultdict(list)
     for attempt in history.attempts:
-        etag = attempt.fields.get("if_match") or "*"
-        if attempt.commit and etag != "*" and attempt.fields["key"] in winner_keys:
-            commits[etag].append(attempt)
+        if list_entity_tags(attempt):
+            attempts_by_key[attempt.fields["key"]].append(attempt)
+    winners = defaultdict(list)
+    for attempts in attempts_by_key.values():
+        commits = [each for each in attempts if each.commit]
+        acknowledgements = [each for each in attempts if each.status == 200]
+        if commits and acknowledgements:
+            winner = Winner(commits, min(acknowledgements, key=lambda each: each.end))
+            for etag in list_entity_tags(commits[0]):
+                winners[etag].append(winner)
     outages = exclude_reconnections(list_outages(history.cluster))
-    for etag, attempts in commits.items():
-        for first, second in itertools.combinations(attempts, 2):
-            if first.fields["key"] == second.fields["key"]:
-                continue
-            if is_hidden_from(outages, first, second) or is_hidden_from(outages, second, first):
+    for etag, rivals in winners.items():
+        for pair in itertools.combinations(rivals, 2):
+            orders = itertools.permutations(pair)
+            if any(
+                is_hidden_from(outages, write, rival.acknowledgement) for write, rival in orders
+            ):
                 history.counts["total", "ETags with two winners across a fault"] += 1
             else:
+                first, second = (winner.acknowledgement for winner in pair)
                 yield f"{first} and {second} both succeeded with the ETag {etag}"

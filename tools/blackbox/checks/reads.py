@@ -18,6 +18,7 @@ from tools.blackbox.checks.filters import matches_filter
 from tools.blackbox.checks.history import ClusterHistory, TenantHistory
 from tools.blackbox.checks.keywords import KeywordScorer, count_terms
 from tools.blackbox.checks.model import AssistantModel, Version, replay_reads
+from tools.blackbox.checks.tombstones import may_be_dropped
 from tools.blackbox.checks.versions import list_update_times
 from tools.blackbox.embeddings import generate_embedding
 from tools.harness.recording import Json, get_replica_name
@@ -226,9 +227,7 @@ def verify_trace(
     ]
     listed = set(actual)
     latest_delete = next((entry for entry in versions if entry.op == "delete"), None)
-    if latest_delete and history.cluster.is_past_tombstone_retention(
-        latest_delete.earliest_time, read.end
-    ):
+    if latest_delete and may_be_dropped(history, latest_delete, read):
         history.counts["total", "traces_after_a_drop"] += latest_delete.entry_id not in listed
         latest_delete = None
     expected = [

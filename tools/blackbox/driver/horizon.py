@@ -2,6 +2,7 @@
 
 import uuid
 
+from tools.blackbox.driver.cluster_audit import record_cluster_audit
 from tools.blackbox.driver.session import Session, Write
 from tools.harness.cluster import DEFAULT_TUNING, Cluster
 
@@ -32,6 +33,9 @@ async def wait_for_drop(cluster: Cluster) -> bool:
 
 async def stop_checkpoints(cluster: Cluster) -> None:
     """Restarts all replicas with the default retention, so that their watermarks stay constant."""
+    # The restarts would hide a difference between the replicas that exists only in RAM.
+    await cluster.wait_until_replicated()
+    await record_cluster_audit(cluster, cluster.replicas[0])
     name = "tombstone_retention_seconds"
     for replica in cluster.replicas:
         replica.set_tuning(cluster.options.tuning | {name: DEFAULT_TUNING[name]})

@@ -3,12 +3,11 @@
 import asyncio
 from collections import defaultdict
 
+from tools.blackbox.driver.cluster_audit import record_cluster_audit
 from tools.blackbox.driver.faults import FaultInjector
 from tools.blackbox.driver.probes import wait_for_write
 from tools.harness.cluster import combine_watermarks
 from tools.harness.file_scan import find_markers
-
-AUDIT_PATH = "/v1/cluster/audit"
 
 
 async def erase_content(injector: FaultInjector) -> bool:
@@ -35,28 +34,8 @@ async def erase_content(injector: FaultInjector) -> bool:
 
 
 async def audit_cluster(injector: FaultInjector) -> bool:
-    cluster, coordinator = injector.cluster, injector.target
-    started_at = None
-
-    async def has_result() -> bool:
-        nonlocal started_at
-        status, audit = await cluster.transport.send_request(coordinator.name, "GET", AUDIT_PATH)
-        if status not in (200, 404):
-            return False
-        if started_at and audit.get("started_at") == started_at:
-            if audit["state"] == "running":
-                return False
-            cluster.recorder.record_control("cluster_audit", replica=coordinator.name, audit=audit)
-            if audit["state"] != "incomplete":
-                return True
-        # A restart of the coordinator forgets the audit, and a fault can make it skip a member.
-        body = {"bytes_per_second": 1 << 30}
-        audit = await cluster.send_until_accepted(coordinator, "POST", AUDIT_PATH, body)
-        started_at = audit["started_at"]
-        return False
-
     await injector.wait_for_repairs()
-    await injector.run_disrupted(cluster.wait_until("complete cluster audit", has_result))
+    await injector.run_disrupted(record_cluster_audit(injector.cluster, injector.target))
     return True
 
 

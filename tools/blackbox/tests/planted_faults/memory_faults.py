@@ -377,6 +377,24 @@ def drop_trace_of_deleted_memory(history):
     history.get_response("trace").update(current=None, history=[])
 
 
+@detected_by(reads.check_exact_reads)
+def drop_tombstone_while_a_member_is_down(history):
+    drop_trace_of_deleted_memory(history)
+    history.get_last_control("cluster")["tombstone_retention_s"] = 0
+    history.add_control("reachability", links=[("r2-1", None)], state="stopped")
+    history.get_last_control("reachability")["time"] = -1
+
+
+@detected_by(reads.check_exact_reads)
+def drop_tombstone_that_a_cut_off_member_lacks(history):
+    history.get_last_control("cluster").update(retention_s=0, tombstone_retention_s=0)
+    watermark = dict(history.get_last_control("final")["watermark"])
+    history.add_write("late delete", "delete", [{"op": "delete", "id": "unused"}])
+    history.add_read("dropped", "trace", {"id": "unused"}, {"current": None, "history": []})
+    history.add_read("cut off", "count", {}, {"count": 4}, "r2-1")
+    history.get_response("cut off")["watermark"] = watermark
+
+
 @detected_by(writes.check_filter_limit)
 def accept_filter_above_the_limit(history):
     history.requests["search"]["query"]["filter"] = {"$and": [{"n": {"$ne": []}}] * 33}

@@ -52,6 +52,19 @@ def accept_one_etag_again_after_a_crash(history):
 
 
 @detected_by(conditional_writes.check_single_winners)
+def accept_one_etag_again_after_a_pause(history):
+    add_rival_updates(history, (("r2-1", None), "paused"))
+    history.get_last_control("reachability")["time"] -= 5
+
+
+@detected_by(conditional_writes.check_single_winners)
+def accept_one_etag_again_in_a_batch(history):
+    add_rival_updates(history)
+    request = history.requests["key"]
+    request["operations"][0]["if_match"] = request.pop("if_match")
+
+
+@detected_by(conditional_writes.check_single_winners)
 def accept_one_etag_twice_after_a_connection_reset(history):
     links = [("r1-1", "r2-1"), ("r2-1", "added")]
     add_rival_updates(history)
