@@ -26,7 +26,7 @@ It replaced the arbiter below. The tests are in `tools/regressions/writes/test_c
 
 **Cost.** A write sends one request to each member instead of one to the arbiter, and always takes the round trip to the farthest region. A member that falls silent delays every such write for 2 s, instead of failing those of its own assistants. So does one whose link [has just closed](bugs/etag-after-connection-reset.md). [A later test](horizon-and-lock-test.md#if-match) measured CPU and latency.
 
-**What remains.** Replicas that cannot reach each other can both accept an ETag. So can a write that was committed without a second copy when its replica crashed: it had an unknown outcome, and returns with that replica.
+**What remains.** Replicas that cannot reach each other can both accept an ETag. A write that was committed without a second copy returns with its replica, but is [no longer acknowledged](confirmed-updates.md) beside a rival.
 
 **The checker.** The black-box check again attributes each write to its receiver. `check_single_winners` refuses two winners of one ETag, unless the recorded faults separated their replicas, or one was unacknowledged when its replica stopped. It allows 2.5 s for a reconnection. Two faults in the sample history test it.
 Three runs with only kills, and one with all faults, had no violation. They excused 1, 0, 0 and 7 pairs; the first of these was not examined. The simulator does not run the server's code, and so not this protocol.

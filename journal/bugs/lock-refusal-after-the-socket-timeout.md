@@ -6,5 +6,5 @@
 - **Not established:** That the three original calls had this cause. Seven double growths with 3,675 increments had no unknown outcome and no attempt near 4 s.
 - **Fix:** The first socket timeout is 5 s. A shorter lock timeout would leave less margin above the 2 s of a silent member.
 - **Cost:** A client with one URL retries a silent attempt 1 s later. With several URLs, the hedges are unchanged.
-- **Open:** The TypeScript client abandons an attempt after 2.5 s by default, which is a known issue.
-- **Test:** `test_first_attempt_outlasts_the_lock_timeout_of_a_replica` in `clients/python/tests/test_dispatch.py`.
+- **The other clients:** The TypeScript client abandoned an attempt after 2.5 s, and now gives one with an ETag at least 5 s. The Rust client, and so the CLI and the MCP server, keep every attempt pending until the call ends.
+- **Test:** `test_first_attempt_outlasts_the_lock_timeout_of_a_replica` in `clients/python/tests/test_dispatch.py`, and the last test of `clients/typescript/tests/retries.test.ts`.
