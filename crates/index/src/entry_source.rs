@@ -7,7 +7,7 @@ use recallstore_storage::{ExecutionMode, LogRange, StorageResult};
 pub(crate) const MAX_BATCH_LENGTH: usize = 128;
 
 /// The log and the row table of one snapshot.
-pub trait EntrySource {
+pub trait EntrySource: Sync {
     /// A view that ends before this position may lack a delete that the runs and the log have dropped.
     fn get_drop_position(&self) -> LogPosition {
         LogPosition(0)

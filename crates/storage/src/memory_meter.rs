@@ -29,8 +29,13 @@ struct Meter {
 }
 
 /// Runs `call`, whose reads fail with `MemoryLimit` once `allowance` has returned false.
-pub fn meter_memory<T>(allowance: MemoryAllowance, call: impl FnOnce() -> T) -> (T, MemoryUsage) {
-    METER.set(Some(Meter { usage: MemoryUsage::default(), allowance }));
+/// `byte_count` is what a resumed call holds already.
+pub fn meter_memory<T>(
+    byte_count: usize,
+    allowance: MemoryAllowance,
+    call: impl FnOnce() -> T,
+) -> (T, MemoryUsage) {
+    METER.set(Some(Meter { usage: MemoryUsage { byte_count, is_exceeded: false }, allowance }));
     let value = call();
     (value, METER.take().expect("metered calls are not nested").usage)
 }
@@ -68,7 +73,7 @@ mod tests {
 
     #[test]
     fn only_retained_bytes_count_and_an_excess_is_final() {
-        let (results, usage) = meter_memory(Box::new(|byte_count| byte_count <= 100), || {
+        let (results, usage) = meter_memory(0, Box::new(|byte_count| byte_count <= 100), || {
             [80, 80, 91, 1].map(|byte_count| {
                 reduce_memory_charge(10);
                 charge_memory(byte_count).is_ok()

@@ -90,7 +90,7 @@ impl<'a> Ranking<'a> {
         Ok(())
     }
 
-    pub fn score_candidates<S: Scorer>(
+    pub async fn score_candidates<S: Scorer>(
         &mut self,
         assistant: &str,
         mut queue: CandidateQueue<'_, S::Bound>,
@@ -103,9 +103,7 @@ impl<'a> Ranking<'a> {
             if batch.is_empty() {
                 return Ok(());
             }
-            let records =
-                batch.iter().map(|candidate| (&candidate.selection.data, candidate.slot_index));
-            let entries = self.matcher.read_memories(records)?;
+            let entries = self.matcher.wait_for_memories(&batch).await?;
             for (candidate, entry) in batch.into_iter().zip(entries) {
                 let score = self.score_candidate(assistant, candidate, entry, scorer)?;
                 // A search without many ties ends after its first batch, and so needs no table.

@@ -13,7 +13,6 @@ use super::KeywordQuery;
 use super::postings::TermMatch;
 use super::query::TermWeights;
 use crate::VectorQuery;
-use crate::chunk::Chunk;
 use crate::query::{Candidate, CandidateQueue, Scorer, Selection, compute_vector_bounds};
 use crate::view::ViewChunk;
 
@@ -57,7 +56,8 @@ pub(super) struct HybridScorer<'a> {
     query: HybridQuery<'a>,
     weights: &'a TermWeights,
     /// The state and the matches of each chunk, by its address. It is never iterated.
-    chunks: HashMap<*const Chunk, (&'a ViewChunk, &'a [TermMatch])>,
+    /// The key is the chunk's address.
+    chunks: HashMap<usize, (&'a ViewChunk, &'a [TermMatch])>,
 }
 
 /// Reusable memory for the bounds of one chunk.
@@ -77,12 +77,12 @@ impl<'a> HybridScorer<'a> {
         weights: &'a TermWeights,
         chunks: impl Iterator<Item = (&'a ViewChunk, &'a [TermMatch])>,
     ) -> Self {
-        let chunks = chunks.map(|each| (Arc::as_ptr(&each.0.chunk), each)).collect();
+        let chunks = chunks.map(|each| (Arc::as_ptr(&each.0.chunk).addr(), each)).collect();
         Self { query, weights, chunks }
     }
 
     fn get_chunk(&self, selection: &Selection<'_>) -> (&'a ViewChunk, &'a [TermMatch]) {
-        self.chunks[&std::ptr::from_ref(selection.chunk)]
+        self.chunks[&std::ptr::from_ref(selection.chunk).addr()]
     }
 
     pub fn build_queue<'s>(&self, selections: &'s [Selection<'s>]) -> CandidateQueue<'s, f64> {

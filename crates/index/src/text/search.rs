@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use recallstore_model::filter::{Bitmap, Filter, RowSelection};
-use recallstore_storage::{ExecutionMode, StorageResult};
+use recallstore_storage::{ExecutionMode, StorageResult, run_without_suspension};
 use recallstore_vector::prefetch_bytes;
 
 use super::HybridQuery;
@@ -66,8 +66,8 @@ impl<'a> KeywordSearch<'a> {
     }
 
     /// Call it with each assistant's view, or with all of its parts in order. They must have their
-    /// terms. After an error, discard the search.
-    pub fn scan_view(&mut self, view: &AssistantIndex) -> StorageResult<()> {
+    /// terms. After an error, discard the search. It is pending while it has deferred reads.
+    pub async fn scan_view(&mut self, view: &AssistantIndex) -> StorageResult<()> {
         assert!(view.has_terms, "a keyword search needs a view with terms");
         // A large assistant would exhaust a non-blocking budget only after repeated work.
         self.ranking.matcher.budget.check_work(Work::VisitSlots(view.live_count()))?;
@@ -83,7 +83,7 @@ impl<'a> KeywordSearch<'a> {
         }
         let weights = statistics.compute_weights();
         if view.is_last_part() && shortlist.is_none() {
-            return self.rank_view(view, &matches, &weights);
+            return self.rank_view(view, &matches, &weights).await;
         }
         let mut shortlist =
             shortlist.unwrap_or_else(|| Shortlist::new(self.ranking.k, self.part_bytes));
@@ -91,6 +91,7 @@ impl<'a> KeywordSearch<'a> {
         let selections = Vec::from_iter(self.select_slots(view, &matches)?.into_iter().flatten());
         shortlist.add_part(scorer.build_queue(&selections), &weights)?;
         if view.is_last_part() {
+            // Only a blocking call has parts, so this is never suspended.
             return self.rank_parts(view, shortlist, &weights);
         }
         self.previous_parts = Some((statistics, shortlist));
@@ -149,10 +150,10 @@ impl<'a> KeywordSearch<'a> {
 
     fn rank_part(&mut self, part: &AssistantIndex, weights: &TermWeights) -> StorageResult<()> {
         let matches = self.find_matches(part)?;
-        self.rank_view(part, &matches, weights)
+        run_without_suspension(self.rank_view(part, &matches, weights))
     }
 
-    fn rank_view(
+    async fn rank_view(
         &mut self,
         view: &AssistantIndex,
         matches: &ViewMatches,
@@ -172,18 +173,25 @@ impl<'a> KeywordSearch<'a> {
                 })?;
         }
         self.ranking.prepare_view(view, slot_count, Work::ScanCodeBytes(code_bytes))?;
-        let mut rank_slots = |selections: &[Selection<'_>]| {
-            let queue = scorer.build_queue(selections);
-            self.ranking.score_candidates(view.assistant(), queue, &scorer)?;
-            StorageResult::Ok(self.ranking.get_threshold())
-        };
         if let Some(coarse_scan) = coarse_scan {
-            let threshold = rank_slots(&coarse_scan.select_first_round())?;
-            rank_slots(&coarse_scan.select_second_round(threshold))?;
+            self.rank_slots(view, &coarse_scan.select_first_round(), &scorer).await?;
+            let selections = coarse_scan.select_second_round(self.ranking.get_threshold());
+            self.rank_slots(view, &selections, &scorer).await?;
         } else {
-            rank_slots(&compared)?;
+            self.rank_slots(view, &compared, &scorer).await?;
         }
-        rank_slots(&uncompared).map(drop)
+        self.rank_slots(view, &uncompared, &scorer).await
+    }
+
+    async fn rank_slots(
+        &mut self,
+        view: &AssistantIndex,
+        selections: &[Selection<'_>],
+        scorer: &HybridScorer<'_>,
+    ) -> StorageResult<()> {
+        self.ranking
+            .score_candidates(view.assistant(), scorer.build_queue(selections), scorer)
+            .await
     }
 
     /// Returns the slots of `view` that can be results: first those whose embeddings are compared

@@ -6,6 +6,7 @@ mod filter_work;
 mod keywords;
 mod model;
 mod properties;
+mod resumption;
 mod scenarios;
 mod store;
 mod tombstones;

@@ -171,7 +171,16 @@ impl RequestExecutor {
         workload: Workload,
         call: impl Fn(ExecutionMode) -> RequestResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        ReplicaCall::new(self, workload).run(call).await
+        self.call_resumably(workload, move |mode| std::future::ready(call(mode))).await
+    }
+
+    /// Like `call_replica`, for a call that is pending during its disk reads, and then resumes.
+    pub fn call_resumably<T: Send + 'static, F: Future<Output = RequestResult<T>> + Unpin>(
+        &mut self,
+        workload: Workload,
+        start_call: impl Fn(ExecutionMode) -> F + Send + 'static,
+    ) -> impl Future<Output = ApiResult<T>> {
+        ReplicaCall::new(self, workload).run(start_call)
     }
 
     /// Runs `job`, which parses or renders about `byte_count` bytes, inline if it is short.
@@ -267,7 +276,7 @@ impl RequestExecutor {
                     && (required_bytes <= memory.byte_count()
                         || memory.try_resize(tenant, required_bytes))
             };
-            meter_memory(Box::new(try_grow), job)
+            meter_memory(0, Box::new(try_grow), job)
         };
         self.run_with_reservation(workload, run_metered_job).await
     }

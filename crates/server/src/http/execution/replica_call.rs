@@ -1,10 +1,15 @@
 //! Runs one call of the replica until it has a result, and removes each cause of a retry.
 
+use std::pin::Pin;
+use std::task::Poll;
 use std::time::Duration;
 
 use recallstore_model::{Incarnation, Sequence, StoreError};
 use recallstore_replica::{ExecutionMode, RequestError, RequestResult, collect_deferred_reads};
-use recallstore_storage::{DeferredRead, MemoryUsage, RetryCause, meter_memory};
+use recallstore_storage::{
+    DeferredRead, MemoryUsage, RetryCause, get_memory_charge, meter_memory, poll_call,
+    run_without_suspension,
+};
 use tokio::time::Instant;
 
 use super::{RequestExecutor, Workload, build_search_size_error};
@@ -15,7 +20,7 @@ use crate::metrics::record_retry;
 
 /// An event loop runs one call at a time, which may read this much before it has a reservation.
 const MAX_INLINE_READ_BYTES: usize = 4 << 20;
-/// Each round repeats the work before it, so a request that needs more goes to a thread.
+/// Only a search resumes after a round, so a request that needs more goes to a thread.
 #[cfg(target_os = "linux")]
 const MAX_READ_ROUND_COUNT: u32 = 6;
 /// How long a request waits for the watermark to cover its token.
@@ -34,6 +39,16 @@ pub(super) struct ReplicaCall<'a> {
     is_inline: bool,
     disk: DiskRounds,
     token_deadline: Option<Instant>,
+}
+
+/// An attempt that resumes after its deferred reads.
+///
+/// Invariant: it is kept only with a disk permit, which bounds the snapshots and views that such
+/// attempts hold.
+struct Suspended<F> {
+    attempt: F,
+    /// The size of the entries that it has read.
+    held_bytes: usize,
 }
 
 /// The reads that attempts on the event loop have deferred.
@@ -56,25 +71,29 @@ impl<'a> ReplicaCall<'a> {
         Self { executor, workload, base_bytes, is_inline, disk, token_deadline }
     }
 
-    pub async fn run<T: Send + 'static>(
+    /// `start_call` returns an attempt, which may be pending only for its deferred reads.
+    pub async fn run<T: Send + 'static, F: Future<Output = RequestResult<T>> + Unpin>(
         mut self,
-        mut call: impl Fn(ExecutionMode) -> RequestResult<T> + Send + 'static,
+        mut start_call: impl Fn(ExecutionMode) -> F + Send + 'static,
     ) -> ApiResult<T> {
+        let mut suspended = None;
         loop {
             self.executor.profile.enter_phase(Phase::Processing);
             let (result, usage);
             if self.is_inline {
-                (result, usage) = self.run_inline(&call);
+                (result, usage) = self.run_inline(&start_call, &mut suspended);
             } else {
-                let job = move || (call(ExecutionMode::Blocking), call);
+                let job = move || {
+                    (run_without_suspension(start_call(ExecutionMode::Blocking)), start_call)
+                };
                 let attempt = self.executor.run_on_thread(self.workload, self.base_bytes, job);
-                ((result, call), usage) = Box::pin(attempt).await?;
+                ((result, start_call), usage) = Box::pin(attempt).await?;
             }
             self.executor.check_key()?;
             match self.reserve_result(result, usage)? {
                 Ok(value) => return Ok(value),
                 Err(RequestError::Retry(cause)) => {
-                    Box::pin(self.prepare_retry(cause, usage)).await?;
+                    Box::pin(self.prepare_retry(cause, usage, &mut suspended)).await?;
                 }
                 Err(RequestError::Failed(
                     error @ StoreError { missing_entry: Some(entry), .. },
@@ -88,14 +107,26 @@ impl<'a> ReplicaCall<'a> {
         }
     }
 
-    fn run_inline<T>(
+    /// Resumes `suspended` or starts an attempt, and leaves it there if it is pending.
+    fn run_inline<T, F: Future<Output = RequestResult<T>> + Unpin>(
         &mut self,
-        call: &impl Fn(ExecutionMode) -> RequestResult<T>,
+        start_call: &impl Fn(ExecutionMode) -> F,
+        suspended: &mut Option<Suspended<F>>,
     ) -> (RequestResult<T>, MemoryUsage) {
         self.workload.get_read_cause().assign_to_thread();
+        let held_bytes = suspended.as_ref().map_or(0, |suspended| suspended.held_bytes);
+        let poll_attempt = || {
+            let mut attempt = (suspended.take())
+                .map_or_else(|| start_call(ExecutionMode::NonBlocking), |each| each.attempt);
+            let Poll::Ready(result) = poll_call(Pin::new(&mut attempt)) else {
+                *suspended = Some(Suspended { attempt, held_bytes: get_memory_charge() });
+                return Err(RetryCause::DiskRead.into());
+            };
+            result
+        };
         // The closure captures nothing, so its box does not allocate.
         let allowance = Box::new(|byte_count| byte_count <= MAX_INLINE_READ_BYTES);
-        let run_call = || meter_memory(allowance, || call(ExecutionMode::NonBlocking));
+        let run_call = || meter_memory(held_bytes, allowance, poll_attempt);
         let outcome;
         (outcome, self.disk.deferred) = collect_deferred_reads(&mut self.disk.completed, run_call);
         outcome
@@ -117,12 +148,17 @@ impl<'a> ReplicaCall<'a> {
         Ok(if lacks_memory { Err(RequestError::Retry(RetryCause::MemoryLimit)) } else { result })
     }
 
-    async fn prepare_retry(&mut self, cause: RetryCause, usage: MemoryUsage) -> ApiResult<()> {
+    async fn prepare_retry<F>(
+        &mut self,
+        cause: RetryCause,
+        usage: MemoryUsage,
+        suspended: &mut Option<Suspended<F>>,
+    ) -> ApiResult<()> {
         record_retry(cause);
-        if cause == RetryCause::DiskRead && self.perform_deferred_reads().await? {
+        if cause == RetryCause::DiskRead && self.perform_deferred_reads(suspended).await? {
             return Ok(());
         }
-        (self.disk, self.is_inline) = (DiskRounds::default(), false);
+        (self.disk, self.is_inline, *suspended) = (DiskRounds::default(), false, None);
         if cause == RetryCause::MemoryLimit {
             self.wait_for_memory(usage).await?;
         }
@@ -131,24 +167,36 @@ impl<'a> ReplicaCall<'a> {
 
     /// Returns false if a thread must read instead.
     #[cfg(target_os = "linux")]
-    async fn perform_deferred_reads(&mut self) -> ApiResult<bool> {
+    async fn perform_deferred_reads<F>(
+        &mut self,
+        suspended: &mut Option<Suspended<F>>,
+    ) -> ApiResult<bool> {
         self.executor.profile.enter_phase(Phase::DiskRead);
         let (disk, RequestExecutor { runtime, memory, tenant, is_displaced, .. }) =
             (&mut self.disk, &mut *self.executor);
         // The cache keeps all index blocks, but only the entries that are worth their memory.
         disk.completed.retain(|read| read.cause() != recallstore_storage::ReadCause::IndexBlocks);
         let buffer_bytes: usize = disk.completed.iter().map(DeferredRead::count_buffer_bytes).sum();
+        let held_bytes = suspended.as_ref().map_or(0, |suspended| suspended.held_bytes);
         if disk.deferred.is_empty()
             || disk.round_count == MAX_READ_ROUND_COUNT
-            || !memory.try_resize(*tenant, self.base_bytes + buffer_bytes)
+            || !memory.try_resize(*tenant, self.base_bytes + held_bytes + buffer_bytes)
         {
             return Ok(false);
         }
         disk.round_count += 1;
         // A write makes few reads, and a repeat must get its receipt under overload.
         if disk.permit.is_none() && self.workload != Workload::KeyedWrite {
-            disk.permit =
-                Some(runtime.pools.disk_reads.acquire_permit(*tenant, *is_displaced).await?);
+            let acquisition = runtime.pools.disk_reads.acquire_permit(*tenant, *is_displaced);
+            let mut acquisition = std::pin::pin!(acquisition);
+            let permit = match futures_util::future::poll_immediate(&mut acquisition).await {
+                Some(permit) => permit,
+                None => {
+                    *suspended = None;
+                    acquisition.await
+                }
+            };
+            disk.permit = Some(permit?);
         }
         let reads =
             runtime.pools.disk_reads.perform_reads(std::mem::take(&mut disk.deferred)).await;
@@ -157,7 +205,7 @@ impl<'a> ReplicaCall<'a> {
 
     /// Only Linux has asynchronous reads.
     #[cfg(not(target_os = "linux"))]
-    async fn perform_deferred_reads(&mut self) -> ApiResult<bool> {
+    async fn perform_deferred_reads<F>(&mut self, _: &mut Option<Suspended<F>>) -> ApiResult<bool> {
         Ok(false)
     }
 
