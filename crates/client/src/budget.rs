@@ -11,7 +11,6 @@ use crate::ClientOptions;
 /// client can save what it earns in ten seconds, which covers the detection of a paused replica.
 const DECAY_INTERVAL: Duration = Duration::from_secs(1);
 const DECAY_FACTOR: f64 = 0.9;
-const FAILOVER_BURST_COUNT: u32 = 500;
 
 /// The reason for an additional attempt. Each has its own budget, so none can starve another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,8 +19,6 @@ pub(crate) enum AttemptReason {
     SilentReplica,
     /// A hedge, although the replica answers other requests.
     SlowRequest,
-    /// Another replica is tried after a refusal for lack of capacity.
-    OverloadFailover,
     /// Another round starts after a refusal for lack of capacity.
     OverloadRetry,
     /// The request continues in a region that has answered `behind_token`.
@@ -33,7 +30,7 @@ pub(crate) struct AttemptBudgets(Mutex<BudgetState>);
 
 struct BudgetState {
     /// Indexed by `AttemptReason as usize`.
-    buckets: [Bucket; 5],
+    buckets: [Bucket; 4],
     decayed_at: Instant,
 }
 
@@ -59,7 +56,6 @@ impl AttemptBudgets {
         let buckets = [
             Bucket::new(options.hedge_burst_count, 0.05),
             Bucket::new(options.hedge_burst_count.div_ceil(10), 0.01),
-            Bucket::new(FAILOVER_BURST_COUNT, 0.1),
             Bucket::new(options.overload_retry_count, 0.05),
             Bucket::new(options.overload_retry_count.div_ceil(5), 0.01),
         ];

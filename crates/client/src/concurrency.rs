@@ -10,6 +10,8 @@ const ANSWERS_PER_REFUSAL: f64 = 20.0;
 const MIN_LIMIT: f64 = 4.0;
 /// A limit ends this long after the last refusal, or it would refuse later bursts to an idle replica.
 const LIMIT_DURATION: Duration = Duration::from_secs(5);
+/// For this long after a refusal, the replica gets no request that another was too busy for.
+const DISPLACEMENT_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct ConcurrencyLimit(Mutex<LimitState>);
@@ -19,7 +21,7 @@ struct LimitState {
     in_flight_count: u32,
     /// Both are `None` without a recent refusal.
     limit: Option<f64>,
-    expires_at: Option<Instant>,
+    refused_at: Option<Instant>,
 }
 
 pub(crate) struct Permit<'a>(&'a ConcurrencyLimit);
@@ -35,14 +37,18 @@ impl ConcurrencyLimit {
         })
     }
 
+    /// Whether the replica has capacity to spare. Under a general overload none has, so every
+    /// request stays where its assistant is cached (journal/slow-replica-failover.md).
     pub fn accepts_displaced_request(&self) -> bool {
-        self.0.lock().has_capacity(true)
+        let mut state = self.0.lock();
+        state.has_capacity(true)
+            && state.refused_at.is_none_or(|time| time.elapsed() >= DISPLACEMENT_DELAY)
     }
 }
 
 impl LimitState {
     fn has_capacity(&mut self, is_displaced: bool) -> bool {
-        if self.expires_at.take_if(|time| Instant::now() >= *time).is_some() {
+        if self.refused_at.take_if(|time| time.elapsed() >= LIMIT_DURATION).is_some() {
             self.limit = None;
         }
         let required_limit = (self.in_flight_count + 1) * if is_displaced { 2 } else { 1 };
@@ -59,7 +65,7 @@ impl Permit<'_> {
         let mut state = self.0.0.lock();
         let used_limit = state.limit.unwrap_or(f64::INFINITY).min(state.in_flight_count.into());
         state.limit = Some(MIN_LIMIT.max(used_limit - 1.0));
-        state.expires_at = Some(Instant::now() + LIMIT_DURATION);
+        state.refused_at = Some(Instant::now());
     }
 }
 
@@ -94,7 +100,10 @@ mod tests {
         let acquire_permits = || Vec::from_iter((0..100).map_while(|_| limit.try_acquire(false)));
         limit.try_acquire(false).unwrap().record_refusal();
         assert_eq!(acquire_permits().len(), 4);
-        *limit.0.lock().expires_at.as_mut().unwrap() -= LIMIT_DURATION;
+        assert!(!limit.accepts_displaced_request());
+        *limit.0.lock().refused_at.as_mut().unwrap() -= DISPLACEMENT_DELAY;
+        assert!(limit.accepts_displaced_request());
+        *limit.0.lock().refused_at.as_mut().unwrap() -= LIMIT_DURATION;
         assert_eq!(acquire_permits().len(), 100);
     }
 }

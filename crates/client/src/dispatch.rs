@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::body::FromBody;
 use crate::budget::AttemptReason;
 use crate::cluster::{Cluster, RoutingHeaders};
+use crate::concurrency::Permit;
 use crate::endpoint::{Endpoint, FailedAttempt};
 use crate::health::{ATTEMPT_TIMEOUT, HedgeDecision};
 use crate::replica_set::ReplicaSet;
@@ -24,6 +25,8 @@ use crate::{AttemptKind, Client, Failure};
 const HEDGE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// The backoffs of this many rounds take at most 300 ms.
+const MAX_UNSENT_ROUND_COUNT: u32 = 4;
 
 /// Sends attempts of `request` to `replicas`, and returns the body of the first successful response.
 /// It also ends at a refusal that the caller can correct: `token_part_required`, or `wrong_shard`
@@ -37,22 +40,20 @@ pub(crate) async fn dispatch_to_replicas<B: FromBody>(
     Dispatch::new(client, replicas, request).run_until(deadline).await
 }
 
-/// Sends one attempt within the endpoint's concurrency limit, and records its result there.
+/// Sends one attempt, and records its result. Without a `permit` of the endpoint's concurrency limit,
+/// it fails at once.
 async fn run_attempt<B: FromBody>(
     cluster: &Cluster,
     endpoint: &Arc<Endpoint>,
     request: &Request,
     routing: RoutingHeaders,
+    permit: Option<Permit<'_>>,
 ) -> Result<B, Failure> {
     let class = request.class;
-    let permit = endpoint
-        .get_concurrency_limit(class)
-        .try_acquire(routing.is_displaced)
-        .ok_or_else(|| {
-            let message =
-                format!("{} is overloaded, so the request was not sent", endpoint.pool.url);
-            Failure::Response(StoreError::new(ErrorCode::Overloaded, message).into())
-        })?;
+    let permit = permit.ok_or_else(|| {
+        let message = format!("{} is overloaded, so the request was not sent", endpoint.pool.url);
+        Failure::Response(StoreError::new(ErrorCode::Overloaded, message).into())
+    })?;
     endpoint.lock_health(class).record_attempt(Instant::now());
     match connect_and_send(cluster, endpoint, request, routing).await {
         Ok(body) => {
@@ -130,6 +131,8 @@ struct Dispatch<'a, B> {
     failed_indexes: Vec<usize>,
     /// Whether one of those was overloaded or had an index backlog.
     has_met_overload: bool,
+    /// Whether an attempt of the current round was within the limit of its endpoint.
+    has_sent_attempt: bool,
     /// True after a `behind_token` for which no budget was left.
     is_last_round: bool,
     finished_round_count: u32,
@@ -159,6 +162,7 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
             pending: SmallVec::new(),
             failed_indexes: Vec::new(),
             has_met_overload: false,
+            has_sent_attempt: false,
             is_last_round: false,
             finished_round_count: 0,
             next_attempt_at: None,
@@ -278,12 +282,8 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
                 Some((index, availability)) if !self.is_retry_due => {
                     Some(self.consider_hedge(index, availability, now))
                 }
-                Some((index, _))
-                    if self.try_withdraw_after_overload(AttemptReason::OverloadFailover) =>
-                {
-                    Some(self.start_attempt(index, self.has_met_overload, now))
-                }
-                _ => self.finish_round(now),
+                Some((index, _)) => Some(self.start_attempt(index, self.has_met_overload, now)),
+                None => self.finish_round(now),
             }
         };
     }
@@ -298,7 +298,10 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
         let direct_shard_id = self.replicas.get_member_shard_id(endpoint_index);
         let routing = RoutingHeaders { is_displaced, direct_shard_id };
         let endpoint = self.get_endpoint(endpoint_index);
-        let future = Box::pin(run_attempt(&self.client.cluster, endpoint, self.request, routing));
+        let permit = endpoint.get_concurrency_limit(self.request.class).try_acquire(is_displaced);
+        self.has_sent_attempt |= permit.is_some();
+        let future =
+            Box::pin(run_attempt(&self.client.cluster, endpoint, self.request, routing, permit));
         let kind = std::mem::replace(&mut self.next_kind, AttemptKind::Hedge);
         let region = self.replicas.find_region(self.failover_order[0]);
         self.client.cluster.attempt_counters.record_start(kind, !region.contains(&endpoint_index));
@@ -357,22 +360,24 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
         if is_last
             || self.is_last_round
             || self.failed_indexes.is_empty()
-            || !self.try_withdraw_after_overload(AttemptReason::OverloadRetry)
+            || !self.try_withdraw_retry()
         {
             return None;
         }
         self.finished_round_count += 1;
         self.failed_indexes.clear();
-        self.has_met_overload = false;
+        (self.has_met_overload, self.has_sent_attempt) = (false, false);
         Some(self.draw_backoff())
     }
 
     /// Further attempts would multiply an overload. A write in doubt needs no budget, so that its
-    /// outcome becomes known, unless a pending attempt can still show that.
-    fn try_withdraw_after_overload(&self, reason: AttemptReason) -> bool {
+    /// outcome becomes known, unless a pending attempt can still show that. Nor does a round that
+    /// has sent nothing, so that a request can outlast a short stall of all its replicas.
+    fn try_withdraw_retry(&self) -> bool {
         !self.has_met_overload
+            || !self.has_sent_attempt && self.finished_round_count < MAX_UNSENT_ROUND_COUNT
             || self.pending.is_empty() && self.request.is_in_doubt()
-            || self.client.cluster.budgets.try_withdraw_attempt(reason)
+            || self.client.cluster.budgets.try_withdraw_attempt(AttemptReason::OverloadRetry)
     }
 
     fn draw_backoff(&mut self) -> Duration {

@@ -111,6 +111,9 @@ async fn overload_moves_only_the_refused_request_and_further_rounds_need_budget(
         answering.receive_request().await.send_success("a");
         search.await.unwrap().unwrap();
     }
+    // A replica that has just refused a search would get no displaced one, so these need a new client.
+    let options = ClientOptions { overload_retry_count: 0, ..build_untimed_options() };
+    let ([mut first, mut second], session) = start_replicas(options);
     for spawn_request in [spawn_search, spawn_write] {
         let request = spawn_request(&session);
         first.receive_request().await.send_error(ErrorCode::Overloaded);
@@ -123,6 +126,19 @@ async fn overload_moves_only_the_refused_request_and_further_rounds_need_budget(
     second.receive_request().await.send_error(ErrorCode::Overloaded);
     second.receive_request().await.send_success("b");
     assert_eq!(write_in_doubt.await.unwrap().unwrap(), "b");
+}
+
+/// A budget of 10% once failed the requests of a slow replica while its neighbor was mostly idle.
+#[tokio::test]
+async fn a_replica_that_refuses_nothing_takes_all_that_another_refuses() {
+    let options = ClientOptions { overload_retry_count: 0, ..build_untimed_options() };
+    let ([mut first, mut second], session) = start_replicas(options);
+    for _ in 0..700 {
+        let search = spawn_search(&session);
+        first.receive_request().await.send_error(ErrorCode::Overloaded);
+        second.receive_request().await.send_success("a");
+        search.await.unwrap().unwrap();
+    }
 }
 
 #[tokio::test]
