@@ -299,12 +299,17 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
         let routing = RoutingHeaders { is_displaced, direct_shard_id };
         let endpoint = self.get_endpoint(endpoint_index);
         let permit = endpoint.get_concurrency_limit(self.request.class).try_acquire(is_displaced);
-        self.has_sent_attempt |= permit.is_some();
+        let is_sent = permit.is_some();
+        self.has_sent_attempt |= is_sent;
         let future =
             Box::pin(run_attempt(&self.client.cluster, endpoint, self.request, routing, permit));
         let kind = std::mem::replace(&mut self.next_kind, AttemptKind::Hedge);
-        let region = self.replicas.find_region(self.failover_order[0]);
-        self.client.cluster.attempt_counters.record_start(kind, !region.contains(&endpoint_index));
+        // Each call counts as one first attempt, even if the limit has refused that.
+        if is_sent || kind == AttemptKind::First {
+            let region = self.replicas.find_region(self.failover_order[0]);
+            let is_remote = !region.contains(&endpoint_index);
+            self.client.cluster.attempt_counters.record_start(kind, is_remote);
+        }
         self.pending.push(PendingAttempt { endpoint_index, kind, started_at: now, future });
         self.is_retry_due = false;
         if self.hedge_count == 0 {
@@ -400,8 +405,11 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
             self.required_index = Some(attempt.endpoint_index);
         } else if is_retryable(&failure) {
             self.exclude_endpoints(attempt.endpoint_index, &failure);
-            // A replica's explanation is more useful than another's connection error.
-            let get_rank = |failure: &Failure| failure.error_code().is_some();
+            // A replica's explanation is more useful than another's connection error. An outdated
+            // timestamp is the least useful, because it is no error of the caller.
+            let get_rank = |failure: &Failure| {
+                (!is_invalid_timestamp(failure), failure.error_code().is_some())
+            };
             if self.failure.as_ref().map(get_rank) < Some(get_rank(&failure)) {
                 self.failure = Some(failure);
             }

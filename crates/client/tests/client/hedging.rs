@@ -24,6 +24,20 @@ async fn a_hedge_moves_only_its_own_request() {
     }
 }
 
+/// The call once ended with `invalid_timestamp`, which tells its caller not to repeat it.
+#[tokio::test]
+async fn a_write_that_an_overload_has_outdated_fails_as_overloaded() {
+    let options = ClientOptions { overload_retry_count: 0, ..build_hedging_options() };
+    let [mut first, mut second, mut third] = std::array::from_fn(|_| MockReplica::start(None));
+    let client = Client::new([&first.url, &second.url, &third.url], "key", options).unwrap();
+    let write = spawn_write(&client.create_session());
+    let (delayed, hedge) = (first.receive_request().await, second.receive_request().await);
+    delayed.send_error(ErrorCode::InvalidTimestamp);
+    let last = third.receive_request().await;
+    [hedge, last].into_iter().for_each(|request| request.send_error(ErrorCode::Overloaded));
+    assert_eq!(write.await.unwrap().unwrap_err().refusal_code(), Some(ErrorCode::Overloaded));
+}
+
 #[tokio::test]
 async fn attempts_are_counted_by_their_cause() {
     let [mut first, mut second, mut third] = std::array::from_fn(|_| MockReplica::start(None));
