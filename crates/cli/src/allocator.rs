@@ -12,12 +12,13 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 /// jemalloc reads its options from this symbol. Few arenas let threads reuse each other's memory.
 /// By default a busy thread trims its cache every 10 ms, and then refills it (journal/read-path.md).
 /// Allocations above `tcache_max` are rare, but would be half of the threads' caches
-/// (journal/heal-costs.md).
+/// (journal/heal-costs.md), and those above 1 KiB most of the rest. `cache_oblivious` would add a
+/// page to each large allocation (journal/uncounted-memory.md).
 #[cfg(target_os = "linux")]
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: &u8 =
-    &c"narenas:2,dirty_decay_ms:2000,tcache_max:8192,tcache_gc_incr_bytes:16777216"
-        .to_bytes_with_nul()[0];
+static OPTIONS: &u8 = &c"narenas:2,dirty_decay_ms:2000,cache_oblivious:false,tcache_max:8192,\
+       tcache_ncached_max:1025-2048:32|2049-8192:8,tcache_gc_incr_bytes:16777216"
+    .to_bytes_with_nul()[0];
 
 pub(crate) struct Jemalloc;
 
