@@ -8,11 +8,12 @@ from pathlib import Path
 
 from tools.structure.limits import list_violations
 
-CRATES_DIRECTORY = Path(__file__).parents[2] / "crates"
+ROOT_DIRECTORY = Path(__file__).parents[2]
 
 violations = [
     violation
-    for source_directory in sorted(CRATES_DIRECTORY.glob("*/src"))
-    for violation in list_violations(source_directory)
+    for parent_name in ("crates", "tools")
+    for manifest in sorted(ROOT_DIRECTORY.glob(f"{parent_name}/*/Cargo.toml"))
+    for violation in list_violations(manifest.with_name("src"))
 ]
 sys.exit("\n".join(violations) or None)

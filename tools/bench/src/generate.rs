@@ -11,10 +11,11 @@ use serde_json::json;
 
 use crate::cpu::CpuMeter;
 use crate::driver::{RecallstoreDriver, RecallstoreTarget, wait_until_ready};
+use crate::fraction::parse_fraction;
 use crate::loader::wait_until_converged;
 use crate::main_job::send_traffic;
 use crate::open_loop::Schedule;
-use crate::options::{CommonOptions, parse_fraction};
+use crate::options::CommonOptions;
 use crate::recorder::Recorder;
 use crate::report::publish_report;
 use crate::start_barrier::agree_on_start_time;

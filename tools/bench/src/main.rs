@@ -4,6 +4,7 @@ mod cpu;
 mod disk;
 mod driver;
 mod figures;
+mod fraction;
 mod generate;
 mod history;
 mod loader;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 
 use crate::driver::Target;
+use crate::fraction::parse_fraction;
 use crate::loader::load_memories;
 use crate::recorder::{Recorder, Sampling};
 use crate::workload::{Placement, Vectors, Workload};
@@ -99,9 +100,4 @@ impl CommonOptions {
         workload.placement = self.placement;
         Ok(workload)
     }
-}
-
-pub fn parse_fraction(text: &str) -> Result<f64, &'static str> {
-    let value = text.parse().ok().filter(|value| (0.0..1.0).contains(value));
-    value.ok_or("expected a number that is at least 0 and less than 1")
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
-use recallstore_model::{ClusterId, Shard};
+use recallstore_model::Shard;
 use recallstore_replica::Member;
 
 use crate::checkers::Observations;
@@ -15,7 +15,6 @@ use crate::network::Network;
 use crate::process::Node;
 use crate::{Parameters, counters};
 
-pub const CLUSTER_ID: ClusterId = ClusterId(0x9d3c_51e7_a2b8_46f1);
 /// How often a wait checks its condition again.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 

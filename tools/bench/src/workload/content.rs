@@ -2,8 +2,6 @@
 
 use fastrand::Rng;
 
-use super::ContentIndex;
-
 /// Equally frequent, so that a filter on one kind matches 10%.
 pub const KINDS: [&str; 10] = [
     "fact",
@@ -87,3 +85,7 @@ fn generate_text(rng: &mut Rng) -> String {
     }
     text + "."
 }
+
+/// Numbers the contents of one assistant. The loaded memories come first, and each add or update
+/// draws the next number. A memory is identified by the number of its first content.
+pub type ContentIndex = u32;

@@ -8,7 +8,9 @@ mod sizes;
 mod traffic;
 mod vectors;
 
+pub use content::ContentIndex;
 use fastrand::Rng;
+pub use vectors::compute_dot_product;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use content::{Attributes, Content};
@@ -17,10 +19,6 @@ pub use placement::{Placement, RequestSource};
 pub use sizes::compute_assistant_sizes;
 pub use traffic::{Operation, OperationKind, SESSIONS_PER_ASSISTANT, Traffic, TrafficShape};
 pub use vectors::Vectors;
-
-/// Numbers the contents of one assistant. The loaded memories come first, and each add or update
-/// draws the next number. A memory is identified by the number of its first content.
-pub type ContentIndex = u32;
 
 /// Separates the random streams that derive from one seed.
 #[derive(Clone, Copy)]
@@ -112,17 +110,4 @@ impl Workload {
     fn get_vector_offset(&self, assistant_index: usize) -> usize {
         self.create_rng(Stream::Embedding, assistant_index, u64::MAX).u32(..) as usize
     }
-}
-
-/// Uses independent partial sums, so that the compiler can vectorize it.
-pub fn compute_dot_product(left: &[f32], right: &[f32]) -> f32 {
-    let ((left_chunks, left_rest), (right_chunks, right_rest)) =
-        (left.as_chunks::<16>(), right.as_chunks::<16>());
-    let mut sums = [0.0; 16];
-    for (left, right) in left_chunks.iter().zip(right_chunks) {
-        for lane in 0..16 {
-            sums[lane] += left[lane] * right[lane];
-        }
-    }
-    sums.into_iter().chain(left_rest.iter().zip(right_rest).map(|(left, right)| left * right)).sum()
 }

@@ -14,13 +14,13 @@ pub const SESSIONS_PER_ASSISTANT: usize = 3;
 #[command(next_help_heading = "Traffic shape")]
 pub struct TrafficShape {
     /// Share of writes; the default gives 2.4 searches per write
-    #[arg(long, default_value_t = 0.2941, value_parser = crate::options::parse_fraction)]
+    #[arg(long, default_value_t = 0.2941, value_parser = crate::fraction::parse_fraction)]
     pub write_share: f64,
     /// Exponent of the Zipfian distribution of operations over assistants
-    #[arg(long, default_value_t = 0.9, value_parser = crate::options::parse_fraction)]
+    #[arg(long, default_value_t = 0.9, value_parser = crate::fraction::parse_fraction)]
     pub zipf_exponent: f64,
     /// Share of operations for a uniformly chosen, and so usually idle, assistant
-    #[arg(long, default_value_t = 0.25, value_parser = crate::options::parse_fraction)]
+    #[arg(long, default_value_t = 0.25, value_parser = crate::fraction::parse_fraction)]
     pub idle_share: f64,
     /// Seconds after which each popularity rank moves to another assistant
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..))]

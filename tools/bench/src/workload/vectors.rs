@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 
-use super::{ContentIndex, compute_dot_product};
+use super::ContentIndex;
 
 const TOPIC_COUNT: usize = 1024;
 const TOPICS_PER_ASSISTANT: f32 = 256.0;
@@ -117,6 +117,19 @@ pub(super) fn normalize_vector(mut vector: Vec<f32>) -> Vec<f32> {
     let factor = compute_dot_product(&vector, &vector).sqrt().recip();
     vector.iter_mut().for_each(|value| *value *= factor);
     vector
+}
+
+/// Uses independent partial sums, so that the compiler can vectorize it.
+pub fn compute_dot_product(left: &[f32], right: &[f32]) -> f32 {
+    let ((left_chunks, left_rest), (right_chunks, right_rest)) =
+        (left.as_chunks::<16>(), right.as_chunks::<16>());
+    let mut sums = [0.0; 16];
+    for (left, right) in left_chunks.iter().zip(right_chunks) {
+        for lane in 0..16 {
+            sums[lane] += left[lane] * right[lane];
+        }
+    }
+    sums.into_iter().chain(left_rest.iter().zip(right_rest).map(|(left, right)| left * right)).sum()
 }
 
 #[cfg(test)]

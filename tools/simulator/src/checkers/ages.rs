@@ -1,21 +1,14 @@
 //! Records when each node first held each entry, which is all that an entry's age depends on.
 
+mod state;
+
 use std::time::Duration;
 
-use recallstore_model::VersionVector;
-
+use self::state::Arrival;
 use crate::Simulation;
 use crate::model::EntryId;
 
-/// The growth of what one node has held, oldest first.
-#[derive(Default)]
-pub struct Arrivals(Vec<Arrival>);
-
-struct Arrival {
-    ever_held: VersionVector,
-    time: Duration,
-    running_time: Duration,
-}
+pub use self::state::Arrivals;
 
 /// Call after `Node::ever_held` has grown.
 pub fn record_arrivals(simulation: &mut Simulation, node: usize) {

@@ -2,91 +2,24 @@
 //!
 //! The model merges by itself, so S1 and W3 compare every read and every update with that result.
 
-use std::collections::BTreeMap;
+mod state;
 
 use recallstore_model::{
-    EmbeddingKind, EntityTag, Entries, ErrorCode, FieldName, OperationKind, StoreError, Timestamp,
-    VersionVector, merge_entries,
+    EmbeddingKind, Entries, ErrorCode, FieldName, OperationKind, StoreError, VersionVector,
+    merge_entries,
 };
 use recallstore_replica::{EmbeddingInput, Operation, Precondition, WriteAction};
 
+use self::state::list_source_ids;
 use super::commit::{Change, Commit, ExecutionWindow};
 use crate::Simulation;
 use crate::clients::{Answer, WriteInput};
 use crate::model::fields::{
-    Fields, KEY_FIELDS, METADATA, PROTECTED_IMPORTS, TEXT, TEXT_ALONE, UPDATED_AT, get_key_name,
+    Fields, KEY_FIELDS, METADATA, PROTECTED_IMPORTS, TEXT, TEXT_ALONE, get_key_name,
 };
-use crate::model::{EntryId, Memory, Record};
+use crate::model::{Memory, Record};
 
-/// The state that each ETag named when it first appeared.
-#[derive(Default)]
-pub struct EntityTags(BTreeMap<u128, TaggedState>);
-
-#[derive(Debug)]
-struct TaggedState {
-    generation: Timestamp,
-    fields: Fields,
-    source_ids: Vec<EntryId>,
-}
-
-impl TaggedState {
-    fn matches_record(&self, record: &Record) -> bool {
-        self.generation == get_tagged_generation(record)
-            && self.fields.has_same_ranks(&record.fields)
-            && self.fields.has_same_content(&record.fields)
-            && self.fields.find_attempt_date() == record.fields.find_attempt_date()
-    }
-}
-
-/// The attempts of an add are one state, also if one has joined the generation of an import.
-fn get_tagged_generation(record: &Record) -> Timestamp {
-    if record.has_initial_generation() { Timestamp(0) } else { record.generation }
-}
-
-impl EntityTags {
-    pub fn check_written_tag(&mut self, record: &Record) {
-        if record.get_operation().has_content() {
-            self.check_tag(record.entry.as_entry().entity_tag(), record, vec![record.get_id()]);
-        }
-    }
-
-    /// `memories` are the model's states of the entries in `answer`.
-    pub fn check_served_tags(&mut self, answer: &Answer, memories: &[Memory<'_>]) {
-        for (entry, memory) in answer.entries.iter().zip(memories) {
-            if memory.is_merged() || memory.has_earlier_attempt() {
-                tracing::debug!("check: a read of merged updates");
-                let tag = entry.as_entry().entity_tag();
-                self.check_tag(tag, &memory.to_record(), list_source_ids(memory));
-            }
-        }
-    }
-
-    fn check_tag(&mut self, tag: EntityTag, record: &Record, source_ids: Vec<EntryId>) {
-        let (generation, fields) = (get_tagged_generation(record), record.fields.clone());
-        let known = self.0.entry(tag.0).or_insert(TaggedState { generation, fields, source_ids });
-        require!("C4", known.matches_record(record), "{record:?} has the ETag of {known:?}");
-    }
-
-    /// Returns the time of the latest write that the states with `tags` include.
-    pub fn find_latest_timestamp(&self, tags: &[EntityTag]) -> Option<Timestamp> {
-        let states = self.iter_states(tags);
-        states
-            .map(|state| state.fields.get_rank(UPDATED_AT).1.timestamp.max(state.generation))
-            .max()
-    }
-
-    fn iter_states(&self, tags: &[EntityTag]) -> impl Iterator<Item = &TaggedState> {
-        tags.iter().filter_map(|tag| self.0.get(&tag.0))
-    }
-}
-
-fn list_source_ids(memory: &Memory<'_>) -> Vec<EntryId> {
-    let mut ids = Vec::from_iter(memory.iter_content_sources().map(Record::get_id));
-    ids.extend(memory.has_earlier_attempt().then(|| memory.creation_source.get_id()));
-    ids.sort_unstable();
-    ids.dedup();
-    ids
-}
+pub use self::state::EntityTags;
 
 /// Reports a wrong merge under this label, before S1 compares the whole answer.
 pub fn check_merged_values(answer: &Answer, memories: &[Memory<'_>]) {

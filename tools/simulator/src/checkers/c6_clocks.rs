@@ -1,6 +1,8 @@
 //! C6: no time that a client chooses moves a version clock, and a wall clock moves one only at a
 //! start without a ready peer. No replica holds a timestamp that is ahead of its version clock.
 
+mod state;
+
 use std::time::Duration;
 
 use recallstore_model::{Sequence, Timestamp, VersionVector};
@@ -9,30 +11,14 @@ use recallstore_replica::{Directory, ReplicaState};
 use super::commit::STEP_TOLERANCE;
 use crate::Simulation;
 use crate::host::compute_wall_time;
-use crate::timeline::Timeline;
+
+pub use self::state::{ClockHistory, VersionOffsets};
 
 const STEP_NANOSECONDS: i64 = STEP_TOLERANCE.as_nanos() as i64;
 /// Bounds the difference of two connected replicas' clocks on a healthy network.
 const MAX_SKEW: Duration = Duration::from_millis(500);
 /// Bounds the age of a heartbeat that waited through pauses or behind frames on a slow link.
 const MAX_HEARTBEAT_DELAY: Duration = Duration::from_secs(20);
-
-/// What one process's clocks have shown. All offsets are in nanoseconds.
-#[derive(Default)]
-pub struct ClockHistory {
-    /// The version time minus the true time. Empty until the version clock is running.
-    pub version_offsets: Timeline<i64>,
-    /// The version time minus the replica's date.
-    pub date_offsets: Timeline<i64>,
-    max_held_timestamp: Timestamp,
-}
-
-/// The least and the greatest offset from the true time that any version clock has had.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct VersionOffsets {
-    min: i64,
-    pub max: i64,
-}
 
 fn measure_offset(simulation: &Simulation, time: Timestamp) -> i64 {
     time.0.wrapping_sub(compute_wall_time(simulation.now, 0).0).cast_signed()

@@ -1,6 +1,6 @@
 //! M1: a replica's members follow from its configuration and its log, and all replicas converge.
 
-use recallstore_model::MemberChange;
+use recallstore_model::{MemberChange, VersionVector};
 
 use crate::Simulation;
 use crate::model::{get_entry_id, holds_entry};
@@ -71,4 +71,13 @@ pub fn check_final_members(simulation: &mut Simulation, node: usize) {
     expected.sort();
     let actual = simulation.call_replica(node, |replica| replica.members().list_members());
     require!("M1", actual == expected, "node {node} has the members {actual:?}, not {expected:?}");
+}
+
+/// Whether `held` contains a removal of `node`.
+pub(super) fn holds_removal(simulation: &Simulation, held: &VersionVector, node: usize) -> bool {
+    simulation.observations.member_changes.iter().any(|(change, entry)| {
+        change.name() == simulation.nodes[node].member.name
+            && !matches!(change, MemberChange::Add(_))
+            && holds_entry(held, entry.as_entry())
+    })
 }

@@ -1,17 +1,14 @@
 //! M2: a replica writes its removal only after two other members hold all that it confirmed.
 
+mod state;
+
 use recallstore_model::{Incarnation, MemberChange};
 
 use super::m1_agreement::{ExpectedMembership, derive_membership};
 use crate::Simulation;
 use crate::model::holds_all;
 
-/// The period since a process stopped serving for its removal.
-pub struct Drain {
-    /// The processes that had written their own removal when it began.
-    departed_processes: Vec<Incarnation>,
-    max_holder_count: usize,
-}
+pub use self::state::Drain;
 
 /// Call after each tick. A process counts only while it is linked, since a replica cannot know of
 /// a crash, or of the loss of that disk, before the link ends.

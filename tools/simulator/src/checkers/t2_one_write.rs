@@ -2,6 +2,8 @@
 //!
 //! The model gives the fields of an update the time of its key, and W3 compares its entry with that.
 
+mod state;
+
 use std::collections::BTreeMap;
 
 use recallstore_model::{OperationKind, Timestamp};
@@ -10,11 +12,7 @@ use super::commit::{Change, Commit};
 use crate::model::Record;
 use crate::model::fields::{Fields, REPORTED_FIELDS};
 
-/// The merging update in which a late put keeps the `fields` of later updates.
-pub struct KeptUpdates {
-    pub record: Record,
-    pub fields: Vec<usize>,
-}
+pub use self::state::KeptUpdates;
 
 /// A put keeps each held field that was written after its time, unless its batch also deletes the
 /// memory (C3). Its frame has nothing else.

@@ -1,6 +1,6 @@
 //! Chooses the idempotency key of each attempt, as each kind of client does.
 
-use std::time::Duration;
+mod state;
 
 use recallstore_model::{RequestKey, Timestamp, TimestampedKey, choose_request_timestamp};
 
@@ -10,24 +10,7 @@ use crate::host::compute_wall_time;
 use crate::model::get_last_entry;
 use crate::random::Draw;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum RetryStyle {
-    /// One attempt without an `Idempotency-Key`.
-    NoKey,
-    /// A plain HTTP client, whose key has no time.
-    OpaqueKey,
-    /// The bundled clients.
-    TimestampedKey,
-    /// A client that puts any time into its key, and calls any attempt the first.
-    HostileTime,
-}
-
-/// The `Recall-Time` of a response.
-#[derive(Clone, Copy)]
-pub struct TimeSample {
-    pub server_time: Timestamp,
-    pub received_at: Duration,
-}
+pub use self::state::{RetryStyle, TimeSample};
 
 impl Simulation {
     /// Sets the key of the write's next attempt. Returns the value of `Recall-First-Attempt`.

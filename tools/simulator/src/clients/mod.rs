@@ -3,71 +3,23 @@
 mod keys;
 mod query;
 mod read;
+mod state;
 mod tokens;
 mod workload;
 mod write;
 
-use std::collections::BTreeMap;
+use recallstore_model::TokenSet;
 
-use recallstore_model::{EntityTag, Entry, Token, TokenSet, Version, VersionVector};
+use crate::Simulation;
+use crate::random::Draw;
 
 pub use keys::RetryStyle;
-use keys::TimeSample;
 pub use query::{Answer, Condition, Query};
 pub use tokens::{CHILD_PART_REFUSAL, RequestToken};
 pub use workload::parse_write_index;
 pub use write::{Attempt, AttemptIndex, Write, WriteIndex, WriteInput};
 
-use crate::Simulation;
-use crate::model::EntryId;
-use crate::random::Draw;
-
-#[derive(Default)]
-pub struct Clients {
-    pub sessions: Vec<Session>,
-    /// Reads what compacted or merged entries may have changed. It writes nothing, so it never has to wait.
-    pub probe_session: Option<usize>,
-    pub script_assistant: Option<&'static str>,
-    pub writes: Vec<Write>,
-    pub writes_by_key: BTreeMap<[u8; 16], WriteIndex>,
-    /// The ETag that any read last returned, for each assistant and id.
-    served_tags: BTreeMap<(String, String), EntityTag>,
-}
-
-#[derive(Clone, Default)]
-pub struct Session {
-    /// If the session has `parts`, only the timestamp is set.
-    pub token: Token,
-    parts: Option<TokenSet>,
-    /// The session's acknowledged writes, recorded apart from the token.
-    pub acknowledged: VersionVector,
-    /// Each entry of those writes, until the session is told of its loss.
-    pub acknowledged_entries: imbl::OrdSet<EntryId>,
-    /// The greatest version that the session wrote or read, for each assistant and id.
-    pub seen_versions: imbl::OrdMap<(String, String), Version>,
-    time_sample: Option<TimeSample>,
-    unfinished_write_count: usize,
-}
-
-impl Session {
-    pub(crate) fn record_answer<'a>(
-        &mut self,
-        sent: &RequestToken,
-        returned: &Token,
-        entries: impl IntoIterator<Item = Entry<'a>>,
-    ) {
-        self.update_token(sent, returned);
-        for entry in entries {
-            assert!(
-                returned.timestamp >= entry.timestamp(),
-                "violation C2: the timestamp of {returned:?} precedes {entry:?}"
-            );
-            let key = (entry.assistant().to_owned(), entry.id().to_owned());
-            let version = self.seen_versions.entry(key).or_insert(entry.version());
-            *version = entry.version().max(*version);
-        }
-    }
-}
+pub use self::state::{Clients, Session};
 
 impl Simulation {
     pub fn create_session(&mut self) -> usize {

@@ -2,24 +2,18 @@
 //!
 //! Only runs with splits pay for the encoding. In the others, a session keeps the decoded token.
 
-use recallstore_model::{ErrorCode, SentToken, StoreError, Token, TokenKey, TokenSet};
+mod state;
+
+use recallstore_model::{ErrorCode, SentToken, StoreError, Token, TokenKey};
 use recallstore_replica::{Operation, WriteAction};
 
 use super::Session;
 use crate::Simulation;
 
+pub use self::state::RequestToken;
+
 pub const CHILD_PART_REFUSAL: &str = "the token has writes from after a split";
 const TOKEN_KEY: TokenKey = TokenKey([7; 32]);
-
-/// The token of one request.
-#[derive(Clone, Default)]
-pub struct RequestToken {
-    /// The session's state in the shard of the replica. With `parts`, `decode_token` computes it.
-    pub decoded: Token,
-    parts: Option<String>,
-    /// What the client repeats the request with, if `parts` has only the placeholder of a shard.
-    all_parts: TokenSet,
-}
 
 impl Session {
     pub(crate) fn to_request_token(&self) -> RequestToken {

@@ -1,6 +1,7 @@
 //! Injects random faults, and ends them all for the heal.
 
 mod destructive;
+mod kinds;
 mod last_copy;
 mod old_disks;
 
@@ -8,63 +9,13 @@ use std::time::Duration;
 
 use recallstore_replica::{Directory, Replica, Worker};
 
-pub use destructive::{Corruption, list_recoverable_frames};
-pub use last_copy::LastCopyFault;
-
 use crate::disk::{DiskFaults, Image};
 use crate::random::Draw;
 use crate::{Crash, MemberRequest, Simulation, checkers};
 
-macro_rules! define_faults {
-    ($($name:ident),*; $($change:ident),*; $($disk:ident),* $(,)?) => {
-        #[derive(Clone, Copy, Debug)]
-        pub enum Fault { $($name,)* $($change,)* $($disk),* }
-
-        impl Fault {
-            pub const FAILURES: [Self; [$(Fault::$name),*].len()] = [$(Self::$name),*];
-            pub const MEMBERSHIP: [Self; [$(Fault::$change),*].len()] = [$(Self::$change),*];
-            pub const OLD_DISKS: [Self; [$(Fault::$disk),*].len()] = [$(Self::$disk),*];
-        }
-    };
-}
-
-define_faults!(
-    Partition,
-    RegionPartition,
-    OneWayPartition,
-    PartialPartition,
-    FlappingPartition,
-    ChannelStall,
-    LinkReset,
-    SlowLink,
-    Crash,
-    CrashAtDiskStep,
-    CrashDuringRecovery,
-    RegionPowerLoss,
-    ClusterPowerLoss,
-    Pause,
-    WorkerStarvation,
-    ClockJump,
-    RegionRestartWithWrongClocks,
-    SlowSync,
-    FailedSync,
-    FullDisk,
-    LastingFullDisk,
-    LogBitFlip,
-    RowBitFlip,
-    IndexBitFlip,
-    ReadError,
-    DeletedDirectory,
-    RequestedRebuild,
-    OldDisk,
-    EmptyDisk;
-    AddedMember,
-    DrainedMember,
-    DeadMember;
-    ArchivedDisk,
-    ArchivedDirectory,
-    RollbackDuringResync,
-);
+pub use destructive::{Corruption, list_recoverable_frames};
+pub use kinds::Fault;
+pub use last_copy::LastCopyFault;
 
 impl Simulation {
     pub fn set_disk_faults(&mut self, node: usize, faults: DiskFaults) {

@@ -7,7 +7,8 @@ use futures_util::future::{join_all, try_join_all};
 use recallstore_client::ReplicaClient;
 use recallstore_client::api::{ReplicaState, StatusResponse};
 
-use super::LOAD_TIMEOUT;
+/// Loading runs into backpressure by design, so it waits much longer than a timed request.
+pub(super) const LOAD_TIMEOUT: Duration = Duration::from_mins(10);
 
 /// The interval grows with the wait, so that many generators do not slow a lagging replica down.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);

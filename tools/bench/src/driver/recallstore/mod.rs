@@ -17,12 +17,11 @@ use recallstore_testkit::{Cluster, ClusterBuilder, ReplicaProcess};
 use tempfile::TempDir;
 
 use self::client_pool::ClientPool;
-pub use self::convergence::wait_until_ready;
-pub use self::requests::{RecallstoreDriver, build_batch_add, to_raw_json};
+use self::convergence::LOAD_TIMEOUT;
 use super::Target;
 
-/// Loading runs into backpressure by design, so it waits much longer than a timed request.
-const LOAD_TIMEOUT: Duration = Duration::from_mins(10);
+pub use self::convergence::wait_until_ready;
+pub use self::requests::{RecallstoreDriver, build_batch_add, to_raw_json};
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum Routing {
