@@ -27,6 +27,7 @@ struct Envelope<'a> {
     skipped_count: usize,
     replica: &'a str,
     token: &'a str,
+    read_at: i64,
     #[serde(borrow)]
     watermark: SmallVec<[Position<'a>; 12]>,
     unreached_replicas: Vec<ReplicaName>,
@@ -64,6 +65,7 @@ struct Hit<'a> {
     component_scores: [Option<f64>; 3],
     /// `created_at`, `updated_at`, `vector_id` and `etag`, as `FixedFields`.
     fixed_fields: Blob<'a>,
+    expires_at: Option<i64>,
     /// Absent unless requested, and empty if the memory has no embedding.
     embedding: Option<Blob<'a>>,
 }
@@ -104,6 +106,7 @@ pub fn encode_search<'a>(
         skipped_count,
         replica: read.replica.as_str(),
         token: &read.token,
+        read_at: read.read_at.0,
         watermark: watermark.map(|(origin, sequence)| Position::new(origin, *sequence)).collect(),
         unreached_replicas: read.unreached_replicas.clone(),
     };
@@ -126,6 +129,7 @@ pub fn encode_search<'a>(
             score: scores.score,
             component_scores: [scores.vector_score, scores.keyword_score, scores.bm25_score],
             fixed_fields: Blob(bytemuck::bytes_of(&fixed_fields)),
+            expires_at: entry.expires_at().map(|date| date.0),
             embedding: include_embedding.then(|| Blob(entry.embedding_bytes())),
         };
         postcard::to_io(&hit, &mut output).expect("these values always serialize");
@@ -154,7 +158,9 @@ pub fn decode_search(body: &[u8]) -> Option<SearchResponse<'static>> {
         watermark: Watermark(
             envelope.watermark.iter().map(Position::parse).collect::<Option<_>>()?,
         ),
+        read_at: DateTime(envelope.read_at),
         shard_watermarks: Default::default(),
+        shard_read_at: Default::default(),
         unreached_replicas: envelope.unreached_replicas,
     };
     let skipped_count = envelope.skipped_count;
@@ -183,6 +189,7 @@ fn decode_hit(hit: &Hit<'_>) -> Option<Memory<'static>> {
         metadata: Cow::Owned(serde_json::from_str(hit.metadata).ok()?),
         created_at: fixed_fields.created_at,
         updated_at: fixed_fields.updated_at,
+        expires_at: hit.expires_at.map(DateTime),
         origin,
         sequence,
         vector_id: fixed_fields.vector_id,

@@ -40,6 +40,7 @@ pub enum ConflictField {
     Embedding,
     Metadata,
     CreatedAt,
+    ExpiresAt,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use recallstore_model::limits::MAX_NAMED_ASSISTANTS;
-use recallstore_model::{ReplicaName, Sequence};
+use recallstore_model::{DateTime, ReplicaName, Sequence};
 use serde::de::value::SeqAccessDeserializer;
 use serde::de::{Error, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -11,7 +11,7 @@ use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use crate::schema::Filter;
-use crate::serde_adapters::{deserialize_bounded, is_false};
+use crate::serde_adapters::{deserialize_bounded, is_false, optional_text};
 use crate::{Embedding, FieldSources, LogEntry, Memory, ReadFields, deserialize_optional_integer};
 
 pub const DEFAULT_K: usize = 10;
@@ -210,6 +210,9 @@ pub struct TraceResponse<'a> {
     /// Absent unless the memory is live.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fields: Option<FieldSources>,
+    /// Present if the memory has expired, and is not deleted yet.
+    #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
+    pub expired_at: Option<DateTime>,
     /// The other entries, greatest version first.
     pub history: Vec<LogEntry<'a>>,
     #[serde(default, skip_serializing_if = "is_false")]

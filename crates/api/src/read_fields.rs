@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use recallstore_model::{Origin, ReplicaName, Sequence, ShardId, VersionVector};
+use recallstore_model::{DateTime, Origin, ReplicaName, Sequence, ShardId, VersionVector};
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
-use crate::serde_adapters::{Integer, Text};
+use crate::serde_adapters::{Integer, Text, text, text_values};
 
 /// A JSON object from origin to sequence.
 #[derive(Clone, Debug, Default, PartialEq, Eq, ToSchema)]
@@ -73,11 +73,19 @@ impl<'de> Visitor<'de> for WatermarkVisitor {
 pub struct ReadFields {
     pub replica: ReplicaName,
     pub token: String,
+    /// The answer omits the memories that had expired at this time. If several shards answered, it
+    /// is the earliest of `shard_read_at`.
+    #[serde(default, with = "text")]
+    #[schema(required)]
+    pub read_at: DateTime,
     /// It is empty if several shards answered.
     pub watermark: Watermark,
     /// The watermark of each shard, if several answered.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub shard_watermarks: BTreeMap<ShardId, Watermark>,
+    /// The `read_at` of each shard, if several answered.
+    #[serde(default, with = "text_values", skip_serializing_if = "BTreeMap::is_empty")]
+    pub shard_read_at: BTreeMap<ShardId, DateTime>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unreached_replicas: Vec<ReplicaName>,
 }

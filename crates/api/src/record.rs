@@ -19,6 +19,8 @@ pub struct MemoryRecord<E = Embedding> {
     pub created_at: Option<DateTime>,
     #[serde(default, with = "optional_text")]
     pub updated_at: Option<DateTime>,
+    #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<DateTime>,
     /// Absent for the built-in embedding of `text`; null for no embedding.
     #[serde(default, deserialize_with = "deserialize_present")]
     #[serde(skip_serializing_if = "Option::is_none")]

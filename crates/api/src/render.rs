@@ -3,13 +3,15 @@
 //! The output equals that of serializing [`Memory`](crate::Memory). Through serde, escaping the
 //! field names and identifiers cost more than the search did (journal/main-job-cost.md).
 
+use std::collections::BTreeMap;
+
 use hex_simd::AsciiCase;
 use recallstore_model::{EmbeddingKind, Entry, Origin};
 use serde::Serialize;
 
 use crate::ReadFields;
 use crate::embedding::{Embedding, decode_f32_values};
-use crate::serde_adapters::MIN_DATE_TIME;
+use crate::serde_adapters::{MIN_DATE_TIME, Text};
 
 /// The scores of one search result. See the fields of [`Memory`](crate::Memory).
 #[derive(Clone, Copy, Debug, Default)]
@@ -142,6 +144,10 @@ impl MemoryRenderer {
         } else {
             entry.updated_at().max(MIN_DATE_TIME).append_text(&mut self.output);
         }
+        if let Some(expires_at) = entry.expires_at() {
+            self.write_raw(r#"","expires_at":""#);
+            expires_at.append_text(&mut self.output);
+        }
         self.write_origin(r#"","origin":""#, entry.origin());
         self.write_value(r#"","sequence":"#, &entry.sequence());
         let vector_id = entry.vector_id();
@@ -161,10 +167,20 @@ impl MemoryRenderer {
     }
 
     fn finish_response(mut self, read: &ReadFields) -> Vec<u8> {
-        let ReadFields { replica, token, watermark, shard_watermarks, unreached_replicas } = read;
+        let ReadFields {
+            replica,
+            token,
+            read_at,
+            watermark,
+            shard_watermarks,
+            shard_read_at,
+            unreached_replicas,
+        } = read;
         self.write_string(r#","replica":"#, replica.as_str());
         self.write_string(r#","token":"#, token);
-        self.write_raw(r#","watermark":{"#);
+        self.write_raw(r#","read_at":""#);
+        read_at.append_text(&mut self.output);
+        self.write_raw(r#"","watermark":{"#);
         for (origin, sequence) in &watermark.0 {
             self.write_origin("\"", *origin);
             self.write_value("\":", sequence);
@@ -173,6 +189,11 @@ impl MemoryRenderer {
         self.close_container("}");
         if !shard_watermarks.is_empty() {
             self.write_value(r#","shard_watermarks":"#, shard_watermarks);
+        }
+        if !shard_read_at.is_empty() {
+            let dates =
+                BTreeMap::from_iter(shard_read_at.iter().map(|(id, date)| (id, Text(*date))));
+            self.write_value(r#","shard_read_at":"#, &dates);
         }
         if !unreached_replicas.is_empty() {
             self.write_value(r#","unreached_replicas":"#, unreached_replicas);
@@ -257,6 +278,7 @@ mod tests {
                     embedding_bytes,
                     created_at,
                     updated_at: None,
+                    expires_at: character.is_alphabetic().then_some(DateTime(character as i64)),
                 },
             };
             let (operation, ancestor) = (OperationKind::Put, None);
@@ -275,6 +297,8 @@ mod tests {
             let read = ReadFields {
                 replica: origin.replica,
                 token: "token".to_owned(),
+                read_at: timestamp.into(),
+                shard_read_at: (count > 2).then(Default::default).into_iter().collect(),
                 watermark: std::iter::repeat_n((origin, Sequence(7)), count.min(2)).collect(),
                 shard_watermarks: (count > 2).then(Default::default).into_iter().collect(),
                 unreached_replicas: vec![origin.replica; count.min(2)],
@@ -289,7 +313,11 @@ mod tests {
             let hits = entries().map(|entry| (entry, scores));
             let search: SearchResponse = parse_canonical(renderer().render_search(hits, 3, &read));
             let hits = Vec::from_iter(entries().map(|entry| (entry, scores))).into_iter();
-            let one_shard = ReadFields { shard_watermarks: Default::default(), ..read.clone() };
+            let one_shard = ReadFields {
+                shard_watermarks: Default::default(),
+                shard_read_at: Default::default(),
+                ..read.clone()
+            };
             let encoded = binary::encode_search(hits.clone(), 3, &one_shard, count > 2, 0);
             assert_eq!(
                 serde_json::to_vec(&binary::decode_search(&encoded).unwrap()).unwrap(),
@@ -307,6 +335,7 @@ mod tests {
                 let GetResponse { memory, read: parsed } =
                     parse_canonical(renderer().render_get(entry, &read));
                 assert_eq!(parsed, read);
+                assert_eq!(memory.expires_at, entry.expires_at());
                 assert_eq!((&*memory.id, &*memory.text), (entry.id(), entry.text()));
                 assert_eq!(
                     (memory.created_at, memory.updated_at),

@@ -78,8 +78,8 @@ pub fn constrain_schemas(schemas: &mut Value, dimension: usize) {
         "MemoryBody": {"properties": {"text": text}},
         "MemoryPatch": {
             "minProperties": 1,
-            // A client that sent the derived default, null, would remove the embedding.
-            "properties": {"embedding": {"default": null}, "metadata": non_null_metadata, "metadata_patch": metadata_patch},
+            // A client that sent the derived default, null, would remove the embedding or the expiry.
+            "properties": {"embedding": {"default": null}, "expires_at": {"default": null}, "metadata": non_null_metadata, "metadata_patch": metadata_patch},
             "not": both_metadata_fields,
         },
         "ImportRequest": {"properties": {"memories": {"minItems": 1, "maxItems": MAX_BATCH_OPERATIONS}}},
@@ -136,8 +136,8 @@ pub fn constrain_schemas(schemas: &mut Value, dimension: usize) {
 /// Makes `BatchOperation` a choice of one schema for each `op`.
 fn split_batch_operation(schemas: &mut Value, non_null_metadata: Value) {
     let null_only = json!({"type": "null", "description": null, "oneOf": null, "minLength": null, "maxLength": null});
-    let changes =
-        ["text", "metadata", "metadata_patch", "embedding"].map(|name| json!({"required": [name]}));
+    let changes = ["text", "metadata", "metadata_patch", "embedding", "expires_at"]
+        .map(|name| json!({"required": [name]}));
     let variants = [
         (
             "Add",
@@ -155,7 +155,7 @@ fn split_batch_operation(schemas: &mut Value, non_null_metadata: Value) {
         (
             "Delete",
             json!({"required": ["op", "id"], "properties": {
-                "text": null, "metadata": null, "embedding": null,
+                "text": null, "metadata": null, "embedding": null, "expires_at": null,
                 "if_match": null_only, "created_at": null_only, "updated_at": null_only,
             }}),
         ),

@@ -1,5 +1,6 @@
 //! JSON representations that differ from a type's own serde implementation.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::marker::PhantomData;
 
@@ -97,6 +98,43 @@ pub(crate) mod optional_text {
         input: D,
     ) -> Result<Option<T>, D::Error> {
         Ok(Option::<Text<T>>::deserialize(input)?.map(|text| text.0))
+    }
+}
+
+/// `None` means absent, and `Some(None)` means `null`.
+pub(crate) mod nullable_text {
+    use super::*;
+
+    pub fn serialize<T: TextForm, S: Serializer>(
+        value: &Option<Option<T>>,
+        output: S,
+    ) -> Result<S::Ok, S::Error> {
+        optional_text::serialize(&value.flatten(), output)
+    }
+
+    pub fn deserialize<'de, T: TextForm, D: Deserializer<'de>>(
+        input: D,
+    ) -> Result<Option<Option<T>>, D::Error> {
+        optional_text::deserialize(input).map(Some)
+    }
+}
+
+/// For a map whose values have a text form.
+pub(crate) mod text_values {
+    use super::*;
+
+    pub fn serialize<K: Serialize, T: TextForm, S: Serializer>(
+        map: &BTreeMap<K, T>,
+        output: S,
+    ) -> Result<S::Ok, S::Error> {
+        output.collect_map(map.iter().map(|(key, value)| (key, Text(*value))))
+    }
+
+    pub fn deserialize<'de, K: Deserialize<'de> + Ord, T: TextForm, D: Deserializer<'de>>(
+        input: D,
+    ) -> Result<BTreeMap<K, T>, D::Error> {
+        let map = BTreeMap::<K, Text<T>>::deserialize(input)?;
+        Ok(map.into_iter().map(|(key, text)| (key, text.0)).collect())
     }
 }
 

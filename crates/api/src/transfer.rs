@@ -39,6 +39,8 @@ pub struct ImportedMemory {
     pub created_at: Option<DateTime>,
     #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
     pub updated_at: Option<DateTime>,
+    #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<DateTime>,
     /// The ETag of a version to replace. It has no effect unless only imports wrote that version.
     #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
     pub replaces: Option<EntityTag>,
@@ -47,8 +49,8 @@ pub struct ImportedMemory {
 impl ImportedMemory {
     /// Returns the id and the fields of a put.
     pub fn into_parts(self) -> (String, MemoryBody) {
-        let Self { id, text, metadata, embedding, created_at, updated_at, .. } = self;
-        (id, MemoryBody { text, metadata, embedding, created_at, updated_at })
+        let Self { id, text, metadata, embedding, created_at, updated_at, expires_at, .. } = self;
+        (id, MemoryBody { text, metadata, embedding, created_at, updated_at, expires_at })
     }
 }
 

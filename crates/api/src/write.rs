@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 
 use crate::schema::{Filter, Metadata};
 use crate::serde_adapters::{
-    deserialize_bounded, deserialize_present, is_false, optional_text, text,
+    deserialize_bounded, deserialize_present, is_false, nullable_text, optional_text, text,
 };
 use crate::{Embedding, ReadFields};
 
@@ -31,6 +31,9 @@ pub struct MemoryBody {
     pub created_at: Option<DateTime>,
     #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
     pub updated_at: Option<DateTime>,
+    /// From this time on, reads omit the memory. Without it, the memory does not expire.
+    #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<DateTime>,
 }
 
 /// The body of `PATCH A/memories/{id}`. An absent field keeps its stored value.
@@ -51,6 +54,10 @@ pub struct MemoryPatch {
     #[serde(deserialize_with = "deserialize_present", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Embedding>)]
     pub embedding: Option<Option<Embedding>>,
+    /// Null removes the expiry.
+    #[serde(default, with = "nullable_text", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<DateTime>, default = json!(null))]
+    pub expires_at: Option<Option<DateTime>>,
 }
 
 /// The body of `POST A/batch`.
@@ -102,6 +109,10 @@ pub struct BatchOperation {
     pub created_at: Option<DateTime>,
     #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
     pub updated_at: Option<DateTime>,
+    /// From this time on, reads omit the memory. In an update, null removes the expiry.
+    #[serde(default, with = "nullable_text", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<DateTime>)]
+    pub expires_at: Option<Option<DateTime>>,
 }
 
 /// The body of `POST A/delete`.
@@ -135,7 +146,7 @@ pub struct Receipt<'a> {
     /// Absent for an erase.
     #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
     pub etag: Option<EntityTag>,
-    /// For an erase: the number of memories that were live on its replica.
+    /// For an erase: the number of memories that a read on its replica could return.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub erased_count: Option<u64>,
     /// For an erase: whether it can miss recent writes of unreachable replicas, and must be repeated.

@@ -10,7 +10,7 @@ use recallstore_api::{
     ListResponse, MemoryBody, MemoryPatch, Receipt, SearchRequest, SearchResponse, TraceResponse,
     binary,
 };
-use recallstore_model::{EntityTag, ErrorCode, choose_request_timestamp, limits};
+use recallstore_model::{DateTime, EntityTag, ErrorCode, choose_request_timestamp, limits};
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use tokio::time::Instant;
@@ -101,7 +101,8 @@ impl Session {
         memory: &MemoryBody,
         options: WriteOptions<'_>,
     ) -> Result<Receipt<'static>, Error> {
-        let MemoryBody { text, metadata, embedding, created_at, updated_at } = memory.clone();
+        let MemoryBody { text, metadata, embedding, created_at, updated_at, expires_at } =
+            memory.clone();
         let operation = BatchOperation {
             op: BatchOperationKind::Put,
             text: Some(text),
@@ -109,6 +110,7 @@ impl Session {
             embedding,
             created_at,
             updated_at,
+            expires_at: expires_at.map(Some),
             ..BatchOperation::default()
         };
         self.send_operation(assistant, id, operation, options).await
@@ -154,7 +156,30 @@ impl Session {
         options: WriteOptions<'_>,
     ) -> Result<Receipt<'static>, Error> {
         let patch = MemoryPatch { metadata_patch: Some(changes.to_owned()), ..Default::default() };
-        let request = build_memory_request(Method::PATCH, assistant, id)?.with_body(&patch)?;
+        self.send_unconditional_patch(assistant, id, &patch, options).await
+    }
+
+    /// Changes when a memory expires, or with `None` removes its expiry. It keeps `updated_at`, and
+    /// fails if the memory has already expired.
+    pub async fn set_expiry(
+        &self,
+        assistant: &str,
+        id: &str,
+        expires_at: Option<DateTime>,
+        options: WriteOptions<'_>,
+    ) -> Result<Receipt<'static>, Error> {
+        let patch = MemoryPatch { expires_at: Some(expires_at), ..Default::default() };
+        self.send_unconditional_patch(assistant, id, &patch, options).await
+    }
+
+    async fn send_unconditional_patch(
+        &self,
+        assistant: &str,
+        id: &str,
+        patch: &MemoryPatch,
+        options: WriteOptions<'_>,
+    ) -> Result<Receipt<'static>, Error> {
+        let request = build_memory_request(Method::PATCH, assistant, id)?.with_body(patch)?;
         let request = request.with_write_set(WriteSet::for_update(assistant, id));
         self.send_request(request.into_write(options)?).await
     }

@@ -1,4 +1,4 @@
-//! The `created_at` and `updated_at` values of a memory. They never affect conflicts.
+//! The dates of a memory: `created_at`, `updated_at` and `expires_at`. They never order writes.
 
 use std::fmt;
 
@@ -13,6 +13,17 @@ use crate::Timestamp;
 pub struct DateTime(pub i64);
 
 impl DateTime {
+    /// Precedes every date that can be stored.
+    pub const MIN: Self = Self(i64::MIN);
+    /// Follows every date that can be stored or read from a clock.
+    pub const MAX: Self = Self(i64::MAX);
+
+    /// Whether a memory with `expires_at` is hidden at this date.
+    #[inline]
+    pub fn has_reached(self, expires_at: Option<Self>) -> bool {
+        expires_at.is_some_and(|expires_at| expires_at <= self)
+    }
+
     /// Parses an RFC 3339 timestamp, truncating it to microseconds.
     pub fn parse(text: &str) -> Option<Self> {
         text.parse::<jiff::Timestamp>().ok().map(|instant| Self(instant.as_microsecond()))

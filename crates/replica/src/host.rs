@@ -29,7 +29,8 @@ pub enum Worker {
     Scrub,
     /// Counts the writes that lost to a concurrent one.
     Conflicts,
-    /// Measures the ages of entries, persists them with the clocks, and logs the checkpoints.
+    /// Measures the ages of entries, persists them with the clocks, logs the checkpoints, and deletes
+    /// expired memories.
     Checkpoint,
 }
 

@@ -151,6 +151,7 @@ fn format_lines<E: Serialize>(
             metadata: Some(RawValue::from_string(content.metadata_json)?),
             created_at: None,
             updated_at: None,
+            expires_at: None,
             embedding: Some(Some(convert_embedding(content.embedding))),
         };
         serde_json::to_writer(&mut lines, &record)?;

@@ -59,6 +59,7 @@ fn describe_fields(conflict: &Conflict) -> String {
         ConflictField::Embedding => "embedding",
         ConflictField::Metadata => "metadata",
         ConflictField::CreatedAt => "created_at",
+        ConflictField::ExpiresAt => "expires_at",
     });
     let keys = conflict.metadata_keys.iter();
     let keys = keys.map(|key| format!("metadata.{}", key.as_deref().unwrap_or("(removed key)")));

@@ -7,7 +7,7 @@ use recallstore_client::api::{
     AssistantSelection, CountRequest, DEFAULT_K, Embedding, EntryId, FieldSources, ListOrder,
     ListRequest, Memory, SearchRequest,
 };
-use recallstore_model::ReplicaName;
+use recallstore_model::{OperationKind, ReplicaName};
 use serde_json::value::RawValue;
 
 use crate::connection::ClientArguments;
@@ -142,6 +142,7 @@ pub async fn run_get(arguments: GetArguments) -> Result<()> {
         ("vector_id", memory.vector_id.to_string()),
         ("etag", memory.etag.to_string()),
     ];
+    fields.extend(memory.expires_at.map(|date| ("expires_at", date.to_string())));
     if let Some(embedding) = memory.embedding {
         fields.push(("embedding", serde_json::to_string(&embedding)?));
     }
@@ -280,6 +281,7 @@ pub async fn run_trace(arguments: MemoryArguments) -> Result<()> {
         let fields = response.fields.as_ref().map_or(Vec::new(), |all| list_fields(all, id));
         let state = match entry.lost_to {
             Some(EntryId { origin, sequence }) => format!("lost to {origin}:{sequence}"),
+            None if index == 0 && response.expired_at.is_some() => "expired".to_owned(),
             None if index == 0 && response.stored.is_none() => "current".to_owned(),
             None if fields.is_empty() => "superseded".to_owned(),
             None => "merged".to_owned(),
@@ -299,14 +301,23 @@ pub async fn run_trace(arguments: MemoryArguments) -> Result<()> {
         let text = truncate_cell(response.current.text.as_deref().unwrap_or_default());
         print_line(&format!("The current text, after the merge of these entries: {text}"))?;
     }
+    match (response.expired_at, response.current.expires_at) {
+        (Some(date), _) => print_line(&format!("Expired at {date}, and not deleted yet"))?,
+        (None, Some(date)) if response.current.op == OperationKind::Delete => {
+            print_line(&format!("Deleted because it expired at {date}"))?;
+        }
+        (None, Some(date)) => print_line(&format!("Expires at {date}"))?,
+        (None, None) => {}
+    }
     print_line(&format!("Held by at least {}", join_values(&response.held_by)))
 }
 
 /// Returns the names of the fields that the entry `id` supplies.
 fn list_fields(sources: &FieldSources, id: EntryId) -> Vec<String> {
-    let FieldSources { text, embedding, metadata, metadata_keys } = sources;
+    let FieldSources { text, embedding, metadata, expires_at, metadata_keys } = sources;
     let fields = [("text", text), ("embedding", embedding), ("metadata", metadata)];
-    (fields.into_iter().map(|(name, source)| (name.to_owned(), source)))
+    let expiry = expires_at.iter().map(|source| ("expires_at", source));
+    (fields.into_iter().chain(expiry).map(|(name, source)| (name.to_owned(), source)))
         .chain(metadata_keys.iter().map(|(key, source)| (format!("metadata.{key}"), source)))
         .filter_map(|(name, source)| (*source == id).then_some(name))
         .collect()

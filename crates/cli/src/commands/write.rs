@@ -18,7 +18,7 @@ use crate::connection::ClientArguments;
 use crate::embedding::EmbeddingArguments;
 use crate::output::{join_values, print_diagnostic, print_fields, print_json, print_line};
 use crate::partial_write::PartialWrite;
-use crate::values::{parse_embedding, parse_json};
+use crate::values::{Expiry, parse_embedding, parse_expiry, parse_json};
 
 #[derive(Args)]
 struct WriteArguments {
@@ -77,6 +77,9 @@ struct ContentArguments {
     /// Store no embedding: the memory is found only by keywords
     #[arg(long, conflicts_with = "embedding")]
     no_embedding: bool,
+    /// An RFC 3339 time from which reads omit the memory [default: never]
+    #[arg(long, value_name = "TIME", value_parser = parse_expiry)]
+    expires_at: Option<Expiry>,
     #[command(flatten)]
     write: WriteArguments,
     #[command(flatten)]
@@ -103,6 +106,9 @@ pub struct UpdateArguments {
     /// A JSON array or base64 of f32 values
     #[arg(long, value_parser = parse_embedding, group = "changes")]
     embedding: Option<Embedding>,
+    /// An RFC 3339 time from which reads omit the memory, or `never`
+    #[arg(long, value_name = "TIME", value_parser = parse_expiry, group = "changes")]
+    expires_at: Option<Expiry>,
     /// Update only if the memory still has this etag
     #[arg(long, value_name = "ETAG")]
     if_match: Option<String>,
@@ -140,7 +146,8 @@ pub async fn run_put(PutArguments { assistant, id, content }: PutArguments) -> R
 }
 
 pub async fn run_add(AddArguments { assistant, id, content }: AddArguments) -> Result<()> {
-    let ContentArguments { mut text, metadata, embedding, no_embedding, write, model } = content;
+    let ContentArguments { mut text, metadata, embedding, no_embedding, expires_at, write, model } =
+        content;
     let session = write.client.create_session()?;
     if text == "-" {
         text = io::read_to_string(io::stdin()).context("cannot read standard input")?;
@@ -150,7 +157,8 @@ pub async fn run_add(AddArguments { assistant, id, content }: AddArguments) -> R
         (None, Some(embedder)) => Some(embedder.embed_text(&text).await?),
         (embedding, _) => embedding.map(Some),
     };
-    let memory = MemoryBody { text, metadata, embedding, ..MemoryBody::default() };
+    let expires_at = expires_at.and_then(|expiry| expiry.0);
+    let memory = MemoryBody { text, metadata, embedding, expires_at, ..MemoryBody::default() };
     let result = match &id {
         Some(id) => session.put_memory(&assistant, id, &memory, write.to_options()).await,
         None => session.add_memory(&assistant, &memory, write.to_options()).await,
@@ -166,6 +174,7 @@ pub async fn run_update(arguments: UpdateArguments) -> Result<()> {
         metadata_patch,
         metadata,
         embedding,
+        expires_at,
         if_match,
         write,
         model,
@@ -182,6 +191,7 @@ pub async fn run_update(arguments: UpdateArguments) -> Result<()> {
         metadata,
         metadata_patch,
         embedding,
+        expires_at: expires_at.map(|expiry| expiry.0),
         ..BatchOperation::default()
     };
     let (session, batch) =

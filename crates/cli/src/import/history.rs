@@ -24,12 +24,12 @@ const FOUND_FLAG: u64 = 1 << 62;
 const DEFERRED_FLAG: u64 = 1 << 61;
 const HASH_MASK: u64 = !(FOUND_FLAG | DEFERRED_FLAG);
 
-/// Identifies the text, metadata and embedding of a memory.
+/// Identifies the text, metadata, embedding and expiry of a memory.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VersionHash(u64);
 
 impl VersionHash {
-    pub fn new(parts: [&[u8]; 3]) -> Self {
+    pub fn new(parts: [&[u8]; 4]) -> Self {
         let hash_part = |seed, part| xxhash_rust::xxh3::xxh3_64_with_seed(part, seed);
         Self(parts.into_iter().fold(0, hash_part) & HASH_MASK | VERSION_FLAG)
     }

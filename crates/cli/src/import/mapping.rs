@@ -10,8 +10,8 @@ use recallstore_model::limits::check_assistant;
 use serde_json::value::RawValue;
 
 /// `metadata` is last, since it takes what the other fields have left of its object.
-const FIELDS: [&str; 7] =
-    ["assistant", "id", "text", "embedding", "created_at", "updated_at", "metadata"];
+const FIELDS: [&str; 8] =
+    ["assistant", "id", "text", "embedding", "created_at", "updated_at", "expires_at", "metadata"];
 /// As the path of `metadata`, it stands for all keys that no other field reads.
 const OTHER_KEYS: &str = "*";
 

@@ -51,7 +51,7 @@ const TEMPORARY_FILE_ERROR: &str = "cannot use a temporary file in TMPDIR";
 #[derive(clap::Args)]
 pub struct ImportArguments {
     /// JSON Lines or a JSON array of records with assistant and text, and optionally id, metadata,
-    /// embedding, created_at and updated_at; or - to read standard input
+    /// embedding, created_at, updated_at and expires_at; or - to read standard input
     file: PathBuf,
     /// Report every invalid line and import the others, instead of stopping at the first
     #[arg(long)]
@@ -187,7 +187,7 @@ fn report_skipped_lines(history: &mut History, unit: RecordUnit) -> Result<usize
     let mut skipped_count = 0;
     let report_line = |SkippedLine { number, assistant, id, outcome }| {
         let cause = match outcome {
-            ImportOutcome::Deleted => "was deleted",
+            ImportOutcome::Deleted => "was deleted or has expired",
             ImportOutcome::Erased => "was erased, or is new in an erased assistant",
             _ => "has a different stored version",
         };

@@ -212,7 +212,9 @@ fn hash_content(record: &MemoryRecord) -> ContentHash {
         .map(|date| date.as_ref().map_or(&[][..], bytemuck::bytes_of));
     let [assistant, text, metadata] =
         [&record.assistant, &record.text, &metadata].map(String::as_bytes);
-    hash_parts(&[assistant, text, metadata, embedding, created_at, updated_at])
+    // A record without an expiry keeps the id that release 0.4.0 gave it.
+    let parts = [assistant, text, metadata, embedding, created_at, updated_at].into_iter();
+    hash_parts(&Vec::from_iter(parts.chain(record.expires_at.as_ref().map(bytemuck::bytes_of))))
 }
 
 #[cfg(test)]

@@ -72,8 +72,16 @@ impl Scheduler {
 
     /// `record` must have an id.
     pub fn push_record(&mut self, line_number: u64, record: MemoryRecord) {
-        let MemoryRecord { assistant, id, text, metadata, embedding, created_at, updated_at } =
-            record;
+        let MemoryRecord {
+            assistant,
+            id,
+            text,
+            metadata,
+            embedding,
+            created_at,
+            updated_at,
+            expires_at,
+        } = record;
         let batch_number = self.open_batch_numbers.get(&assistant).copied().unwrap_or_else(|| {
             let batch_number = self.started_count + self.queue.len();
             self.open_batch_numbers.insert(assistant.clone(), batch_number);
@@ -100,6 +108,7 @@ impl Scheduler {
             embedding,
             created_at,
             updated_at,
+            expires_at,
             replaces: None,
         });
         if batch.byte_count >= MAX_BATCH_BYTES || batch.memory_count() == MAX_BATCH_OPERATIONS {

@@ -225,6 +225,7 @@ fn is_same_but_noise(stored: &Memory<'_>, line: &ImportedMemory) -> bool {
         return false;
     };
     stored.text == line.text
+        && stored.expires_at == line.expires_at
         && normalize_metadata(stored.metadata.get()) == normalize_metadata(line_metadata)
         && differ_only_by_noise(stored_values, values)
 }
@@ -236,14 +237,16 @@ fn hash_line(memory: &ImportedMemory) -> VersionHash {
         Some(None) => &[],
         None => BUILT_IN_EMBEDDING,
     };
-    VersionHash::new([memory.text.as_bytes(), metadata.as_bytes(), embedding])
+    let expiry = bytemuck::cast_slice(memory.expires_at.as_slice());
+    VersionHash::new([memory.text.as_bytes(), metadata.as_bytes(), embedding, expiry])
 }
 
 /// Whether `stored`, which includes its embedding, is what the line with `version` has written.
 fn has_version(stored: &Memory<'_>, version: VersionHash) -> bool {
     let metadata = normalize_metadata(stored.metadata.get());
     let (text, metadata) = (stored.text.as_bytes(), metadata.as_bytes());
-    let matches_with = |embedding| VersionHash::new([text, metadata, embedding]) == version;
+    let expiry = bytemuck::cast_slice(stored.expires_at.as_slice());
+    let matches_with = |embedding| VersionHash::new([text, metadata, embedding, expiry]) == version;
     match stored.embedding.as_ref().and_then(Option::as_deref) {
         None => matches_with(&[]),
         Some(values) => {

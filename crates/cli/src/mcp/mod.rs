@@ -13,7 +13,7 @@ use recallstore_client::api::{
     ListRequest, Memory, MemoryBody, ReadFields, Receipt, SearchRequest,
     deserialize_optional_integer,
 };
-use recallstore_client::{Error, Session, WriteOptions};
+use recallstore_client::{DateTime, Error, Session, WriteOptions};
 use recallstore_model::limits::{MAX_K, MAX_LIST_LIMIT, check_assistant};
 use rmcp::handler::server::tool::{ToolCallContext, ToolRouter};
 use rmcp::handler::server::wrapper::Parameters;
@@ -30,7 +30,7 @@ use tokio::sync::Mutex;
 use self::json::{Json, JsonObject};
 use crate::connection::ClientArguments;
 use crate::embedding::{Embedder, EmbeddingArguments};
-use crate::values::parse_score;
+use crate::values::{parse_expiry, parse_score};
 
 /// Smaller than the API's default, because a page goes into a model's context.
 const DEFAULT_PAGE_LIMIT: usize = 20;
@@ -103,6 +103,9 @@ struct AddInput {
     metadata: Option<JsonObject>,
     /// Creates or wholly replaces the memory with this id. By default a new id is generated.
     id: Option<String>,
+    /// When a temporary fact is forgotten, as an RFC 3339 time such as 2030-01-31T12:00:00Z. By
+    /// default the memory stays.
+    expires_at: Option<String>,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -114,6 +117,8 @@ struct UpdateInput {
     text: Option<String>,
     /// The metadata keys to set. A null value removes its key, and all other keys stay.
     metadata_patch: Option<JsonObject>,
+    /// When the memory is forgotten, as an RFC 3339 time, or "never". By default that stays as it is.
+    expires_at: Option<String>,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -173,6 +178,9 @@ struct MemoryOutput {
     metadata: JsonObject,
     created_at: String,
     updated_at: String,
+    /// When the memory will be forgotten.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expires_at: Option<String>,
     /// How well the memory matches the query. It is about 1 for a close match.
     #[serde(skip_serializing_if = "Option::is_none")]
     score: Option<f64>,
@@ -243,15 +251,22 @@ impl MemoryServer {
     ) -> Result<Json<WriteOutput>, ToolError> {
         let Self { assistant, session, .. } = self;
         let metadata = input.metadata.map(JsonObject::into_raw);
+        let expires_at = convert_expiry(input.expires_at)?.flatten();
         let embedding = self.embed_text(Some(&input.text)).await?;
-        let memory = MemoryBody { text: input.text, metadata, embedding, ..MemoryBody::default() };
+        let memory = MemoryBody {
+            text: input.text,
+            metadata,
+            embedding,
+            expires_at,
+            ..MemoryBody::default()
+        };
         convert_receipt(match input.id {
             Some(id) => session.put_memory(assistant, &id, &memory, WriteOptions::default()).await,
             None => session.add_memory(assistant, &memory, WriteOptions::default()).await,
         })
     }
 
-    /// Change the text or some metadata keys of a memory, and keep its other fields.
+    /// Change the text, the expiry or some metadata keys of a memory, and keep its other fields.
     #[tool(annotations(idempotent_hint = true, open_world_hint = false))]
     async fn update_memory(
         &self,
@@ -260,6 +275,7 @@ impl MemoryServer {
         let operation = BatchOperation {
             op: BatchOperationKind::Update,
             id: Some(input.id),
+            expires_at: convert_expiry(input.expires_at)?,
             embedding: self.embed_text(input.text.as_deref()).await?,
             text: input.text,
             metadata_patch: input
@@ -408,6 +424,13 @@ impl ServerHandler for MemoryServer {
     }
 }
 
+/// Returns `Some(None)` for "never".
+fn convert_expiry(text: Option<String>) -> Result<Option<Option<DateTime>>, ToolError> {
+    let Some(text) = text.filter(|text| !text.is_empty()) else { return Ok(None) };
+    let expiry = parse_expiry(&text).map_err(|cause| format!("expires_at is invalid: {cause}"))?;
+    Ok(Some(expiry.0))
+}
+
 fn convert_receipt(result: Result<Receipt<'_>, Error>) -> Result<Json<WriteOutput>, ToolError> {
     let receipt = result.map_err(|error| error.to_string())?;
     let warning = "a concurrent write has superseded this one, wholly or in one field";
@@ -422,6 +445,7 @@ fn convert_memories(memories: Vec<Memory<'_>>) -> Vec<MemoryOutput> {
         text: memory.text.into_owned(),
         created_at: memory.created_at.to_string(),
         updated_at: memory.updated_at.to_string(),
+        expires_at: memory.expires_at.map(|date| date.to_string()),
         score: memory.score,
     };
     memories.into_iter().map(convert_memory).collect()

@@ -92,7 +92,7 @@ fn list_reads() -> Vec<(String, Value)> {
 
 /// Removes the fields that depend on the cluster, and not on its memories.
 fn normalize_json(value: &mut Value) {
-    const NAMES: [&str; 9] = [
+    const NAMES: [&str; 11] = [
         "origin",
         "sequence",
         "etag",
@@ -101,6 +101,8 @@ fn normalize_json(value: &mut Value) {
         "token",
         "watermark",
         "shard_watermarks",
+        "read_at",
+        "shard_read_at",
         "unreached_replicas",
     ];
     match value {

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use recallstore_model::Timestamp;
+use recallstore_model::{DateTime, Timestamp};
 use recallstore_vector::CodeFactors;
 
 use super::layout::{BlockBuffer, ChunkData, Extent, NO_CODE};
@@ -20,6 +20,7 @@ const MAX_CHUNK_TERM_COUNT: usize = 128 << 10;
 pub(crate) struct ChunkBuilder {
     codes: Vec<u8>,
     slots: Vec<Slot>,
+    expiry_dates: Vec<DateTime>,
     factors: Vec<CodeFactors>,
     extents: Vec<Extent>,
     heap: Vec<u8>,
@@ -41,6 +42,11 @@ impl ChunkBuilder {
             record.terms.append_to(&mut self.terms);
         }
         self.term_ends.push(self.terms.len() as u32);
+        let expires_at = if may_be_live { record.expires_at } else { DateTime::MAX };
+        if expires_at != DateTime::MAX || !self.expiry_dates.is_empty() {
+            self.expiry_dates.resize(self.slots.len(), DateTime::MAX);
+            self.expiry_dates.push(expires_at);
+        }
         self.slots.push(*record.slot);
         self.extents.push(Extent {
             heap_offset: self.heap.len() as u32,
@@ -64,15 +70,16 @@ impl ChunkBuilder {
     }
 
     pub fn data(&self) -> ChunkData<'_> {
-        let Self { codes, slots, factors, extents, heap, term_ends, terms } = self;
+        let Self { codes, slots, expiry_dates, factors, extents, heap, term_ends, terms } = self;
         let terms = TermLists { ends: term_ends, terms };
         let code_bytes = codes.len().checked_div(factors.len()).unwrap_or(0);
-        ChunkData { code_bytes, codes, slots, factors, extents, heap, terms }
+        ChunkData { code_bytes, codes, slots, expiry_dates, factors, extents, heap, terms }
     }
 
     pub fn clear(&mut self) {
         self.codes.clear();
         self.slots.clear();
+        self.expiry_dates.clear();
         self.factors.clear();
         self.extents.clear();
         self.heap.clear();

@@ -1,10 +1,11 @@
 //! The bytes of a chunk, which are the same in memory and in a run file.
 //!
-//! The sections are, in order: codes, slots, code factors, extents, heap, zero padding to a
-//! multiple of the cache line size, and the trailer. Codes come first so that they are aligned.
+//! The sections are, in order: codes, slots, expiry dates, code factors, extents, heap, zero padding
+//! to a multiple of the cache line size, and the trailer. Codes come first so that they are aligned.
 //! A block can have padded [`TermLists`] in front of all that, and is also valid without them.
 
 use bytemuck::{Pod, Zeroable, cast_slice};
+use recallstore_model::DateTime;
 use recallstore_model::filter::Bitmap;
 use recallstore_vector::CodeFactors;
 
@@ -68,7 +69,9 @@ impl Extent {
 pub(super) struct ChunkTrailer {
     slot_count: u16,
     code_count: u16,
-    code_bytes: u32,
+    /// Zero or `slot_count`.
+    expiry_count: u16,
+    code_bytes: u16,
     heap_bytes: u32,
 }
 
@@ -81,11 +84,12 @@ impl ChunkTrailer {
     }
 
     #[inline]
-    fn measure_sections(self) -> [usize; 5] {
+    fn measure_sections(self) -> [usize; 6] {
         let [slot_count, code_count] = [self.slot_count, self.code_count].map(usize::from);
         [
             code_count * self.code_bytes as usize,
             slot_count * size_of::<Slot>(),
+            usize::from(self.expiry_count) * size_of::<DateTime>(),
             code_count * size_of::<CodeFactors>(),
             slot_count * size_of::<Extent>(),
             self.heap_bytes as usize,
@@ -109,15 +113,17 @@ impl ChunkTrailer {
         let section_bytes = self.measure_sections();
         let (codes, block) = block.split_at(section_bytes[0]);
         let (slots, block) = block.split_at(section_bytes[1]);
-        let (factors, block) = block.split_at(section_bytes[2]);
-        let (extents, block) = block.split_at(section_bytes[3]);
+        let (expiry_dates, block) = block.split_at(section_bytes[2]);
+        let (factors, block) = block.split_at(section_bytes[3]);
+        let (extents, block) = block.split_at(section_bytes[4]);
         ChunkData {
             code_bytes: self.code_bytes as usize,
             codes,
             slots: cast_slice(slots),
+            expiry_dates: cast_slice(expiry_dates),
             factors: cast_slice(factors),
             extents: cast_slice(extents),
-            heap: &block[..section_bytes[4]],
+            heap: &block[..section_bytes[5]],
             terms: TermLists::from_section(terms, self.slot_count.into()),
         }
     }
@@ -130,6 +136,8 @@ pub(crate) struct ChunkData<'a> {
     pub code_bytes: usize,
     pub codes: &'a [u8],
     pub slots: &'a [Slot],
+    /// One for each slot, as in `Record::expires_at`. It is empty if no record expires.
+    pub expiry_dates: &'a [DateTime],
     pub factors: &'a [CodeFactors],
     pub extents: &'a [Extent],
     pub heap: &'a [u8],
@@ -147,7 +155,8 @@ impl<'a> ChunkData<'a> {
         let trailer = ChunkTrailer {
             slot_count: self.slots.len() as u16,
             code_count: self.factors.len() as u16,
-            code_bytes: self.code_bytes as u32,
+            expiry_count: self.expiry_dates.len() as u16,
+            code_bytes: self.code_bytes as u16,
             heap_bytes: self.heap.len() as u32,
         };
         let unpadded_bytes = trailer.count_unpadded_bytes();
@@ -160,6 +169,7 @@ impl<'a> ChunkData<'a> {
             &[0; CACHE_LINE_BYTES][..term_padding_bytes],
             self.codes,
             cast_slice(self.slots),
+            cast_slice(self.expiry_dates),
             cast_slice(self.factors),
             cast_slice(self.extents),
             self.heap,
@@ -202,6 +212,7 @@ impl<'a> ChunkData<'a> {
         Record {
             slot: &self.slots[index],
             id: self.get_id(index),
+            expires_at: self.expiry_dates.get(index).copied().unwrap_or(DateTime::MAX),
             history,
             metadata,
             factors,

@@ -3,6 +3,7 @@
 mod builder;
 mod coarse;
 mod columns;
+mod expiry;
 mod layout;
 mod statistics;
 
@@ -16,6 +17,7 @@ use coarse::CoarseCache;
 use columns::ColumnCache;
 use layout::ChunkTrailer;
 use parking_lot::RwLock;
+use recallstore_model::DateTime;
 use recallstore_model::filter::{Column, ColumnName};
 use statistics::ChunkStatistics;
 
@@ -32,6 +34,7 @@ const BASE_COLUMN_BYTES: usize = 16 << 10;
 pub(crate) struct Chunk {
     buffer: BlockBuffer,
     trailer: ChunkTrailer,
+    first_expiry: DateTime,
     statistics: OnceLock<ChunkStatistics>,
     columns: RwLock<ColumnCache>,
     /// A copy that needs no lock.
@@ -49,6 +52,9 @@ impl Chunk {
         let (statistics, columns, column_bytes, rejected_entry_count, postings, coarse) =
             Default::default();
         Some(Self {
+            first_expiry: expiry::find_first_expiry(
+                trailer.split_block(buffer.as_bytes()).expiry_dates,
+            ),
             buffer,
             trailer,
             statistics,

@@ -1,5 +1,6 @@
 //! Counts the memories that match a filter.
 
+use recallstore_model::DateTime;
 use recallstore_model::filter::{Filter, RowSelection};
 use recallstore_storage::{ExecutionMode, StorageResult, reduce_memory_charge};
 
@@ -21,6 +22,12 @@ impl<'a> Counting<'a> {
         mode: ExecutionMode,
     ) -> Self {
         Self { matcher: Matcher::new(filter, source, mode), match_count: 0 }
+    }
+
+    /// Omits the memories that have expired at `date`.
+    pub fn with_date(mut self, date: DateTime) -> Self {
+        self.matcher.date = date;
+        self
     }
 
     /// Call it once per assistant, in any order. After an error, discard the counting.

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use recallstore_model::DateTime;
 use recallstore_model::filter::{Bitmap, Filter, RowSelection};
 use recallstore_storage::{ExecutionMode, StorageResult, run_without_suspension};
 use recallstore_vector::prefetch_bytes;
@@ -65,6 +66,12 @@ impl<'a> KeywordSearch<'a> {
         }
     }
 
+    /// Omits the memories that have expired at `date`. They still count in the BM25 statistics.
+    pub fn with_date(mut self, date: DateTime) -> Self {
+        self.ranking.matcher.date = date;
+        self
+    }
+
     /// Call it with each assistant's view, or with all of its parts in order. They must have their
     /// terms. After an error, discard the search. It is pending while it has deferred reads.
     pub async fn scan_view(&mut self, view: &AssistantIndex) -> StorageResult<()> {
@@ -78,7 +85,7 @@ impl<'a> KeywordSearch<'a> {
             let (terms, live_slots) = (view_chunk.chunk.data().terms, view_chunk.get_live_slots());
             statistics.add_chunk(terms, live_slots, matches);
             if let Some(vector) = self.query.vector {
-                vector.count_embeddings(view_chunk, &mut self.ranking.results);
+                vector.count_embeddings(view_chunk, &mut self.ranking);
             }
         }
         let weights = statistics.compute_weights();

@@ -154,6 +154,7 @@ impl FrameBuilder {
             (SectionKind::LostFields, bytemuck::cast_slice(&provenance.lost_fields)),
             (SectionKind::Writer, bytemuck::cast_slice(provenance.writer.as_slice())),
             (SectionKind::FieldWriters, bytemuck::cast_slice(&provenance.field_writers)),
+            (SectionKind::ExpiresAt, bytemuck::cast_slice(content.expires_at.as_slice())),
         ];
         self.last_entry_offset = self.bytes.len();
         let names = [self.origin.replica.as_str(), assistant, id];
@@ -212,6 +213,7 @@ impl Entry<'_> {
         let sections = [
             (SectionKind::RevisionDigest, bytemuck::bytes_of(&digest)),
             (SectionKind::Siblings, bytemuck::cast_slice(siblings)),
+            (SectionKind::ExpiresAt, bytemuck::cast_slice(fields.expires_at.as_slice())),
         ];
         let (origin, mut bytes) = (self.origin(), Vec::new());
         let names = [origin.replica.as_str(), self.assistant(), self.id()];

@@ -28,4 +28,6 @@ pub struct Content<'a> {
     /// `None` means the time of the commit.
     pub created_at: Option<DateTime>,
     pub updated_at: Option<DateTime>,
+    /// See [`Entry::expires_at`](crate::Entry::expires_at).
+    pub expires_at: Option<DateTime>,
 }

@@ -1,16 +1,16 @@
 //! The part of an entry that format 2 adds: typed sections after the dependencies.
 //!
 //! Each section is a kind and a length, of 32 bits each, and then that many bytes, a multiple of
-//! eight. Empty sections are left out, so an add has none. A new kind of stored data, such as an
-//! expiry or a further embedding, becomes a new section and changes no other part of the entry.
+//! eight. Empty sections are left out, so an add has none. A new kind of stored data, such as a
+//! further embedding, becomes a new section and changes no other part of the entry.
 
 use bytemuck::{Pod, Zeroable};
 
 use super::header::{FLAG_FORMAT_2, Field, WORD_BYTES};
 use super::{Entry, OperationKind};
 use crate::{
-    Dependencies, FieldId, FieldRevision, FieldRevisions, FieldWriter, Incarnation, ReplacedState,
-    Revision, Sequence, Timestamp, Version, WriterId,
+    DateTime, Dependencies, FieldId, FieldRevision, FieldRevisions, FieldWriter, Incarnation,
+    ReplacedState, Revision, Sequence, Timestamp, Version, WriterId,
 };
 
 /// Formats 3 and 4 stored each kind after `Siblings` as an `ErasedCount` section, whose first word
@@ -37,6 +37,7 @@ pub(super) enum SectionKind {
     LostFields = 8,
     Writer = 9,
     FieldWriters = 10,
+    ExpiresAt = 11,
 }
 
 impl SectionKind {
@@ -51,6 +52,7 @@ impl SectionKind {
             (Self::LostFields, size_of::<FieldId>()),
             (Self::Writer, size_of::<WriterId>()),
             (Self::FieldWriters, size_of::<FieldWriter>()),
+            (Self::ExpiresAt, size_of::<DateTime>()),
         ];
         sizes.into_iter().find(|size| size.0 as u32 == kind).map(|size| size.1)
     }
@@ -193,6 +195,19 @@ impl<'a> Entry<'a> {
         self.operation() == OperationKind::Update
             && self.writer().is_none()
             && !self.find_section(SectionKind::ReplacedGeneration).is_empty()
+    }
+
+    /// Returns the date from which reads omit this version. A delete has one if it removed a memory
+    /// that had expired at that date.
+    #[inline]
+    pub fn expires_at(self) -> Option<DateTime> {
+        self.iter_section(SectionKind::ExpiresAt).next()
+    }
+
+    /// Whether a replica wrote this delete because the memory had expired.
+    #[inline]
+    pub fn is_expiry_delete(self) -> bool {
+        self.operation() == OperationKind::Delete && self.expires_at().is_some()
     }
 
     /// Returns how many memories were live on the replica of this erase.

@@ -18,6 +18,8 @@ pub struct Fields<'a> {
     /// `None` means the time of the commit.
     pub created_at: Option<DateTime>,
     pub updated_at: Option<DateTime>,
+    /// `None` means that the memory does not expire.
+    pub expires_at: Option<DateTime>,
     pub revisions: FieldRevisions<'a>,
 }
 
@@ -37,6 +39,7 @@ impl<'a> Fields<'a> {
             embedding_bytes: content.embedding_bytes.into(),
             created_at: content.created_at,
             updated_at: content.updated_at,
+            expires_at: content.expires_at,
             revisions: entry.field_revisions(),
         }
     }
@@ -67,6 +70,7 @@ impl<'a> Fields<'a> {
             embedding_bytes: text_source.embedding_bytes.clone(),
             created_at: get_source(FieldId::CREATED_AT).created_at,
             updated_at: get_source(FieldId::UPDATED_AT).updated_at,
+            expires_at: get_source(FieldId::EXPIRES_AT).expires_at,
             revisions,
         }
     }
@@ -79,6 +83,7 @@ impl<'a> Fields<'a> {
             embedding_bytes: &self.embedding_bytes,
             created_at: self.created_at,
             updated_at: self.updated_at,
+            expires_at: self.expires_at,
         }
     }
 }

@@ -33,6 +33,7 @@ impl FieldId {
     pub const IMPORT: Self = Self(6);
     /// Only among the replaced revisions of an update: the state whose ETag it has matched.
     pub const MATCHED_STATE: Self = Self(7);
+    pub const EXPIRES_AT: Self = Self(8);
 
     const METADATA_KEY_BIT: u64 = 1 << 63;
 

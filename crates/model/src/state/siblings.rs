@@ -128,6 +128,8 @@ pub enum FieldName {
     Text,
     Embedding,
     Metadata,
+    /// Only if the memory expires.
+    ExpiresAt,
     /// A present top-level key that was patched since the metadata was last replaced.
     MetadataKey(String),
 }
@@ -159,5 +161,6 @@ pub fn list_field_writers(
             None => (name, source.origin(), source.sequence()),
         }
     };
-    fixed.into_iter().chain(keys).map(find_writer).collect()
+    let expiry = merged.expires_at.map(|_| (FieldName::ExpiresAt, FieldId::EXPIRES_AT));
+    fixed.into_iter().chain(expiry).chain(keys).map(find_writer).collect()
 }

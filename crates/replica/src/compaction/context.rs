@@ -5,6 +5,7 @@ use recallstore_storage::{StorageError, StorageResult};
 
 use super::dead_versions::GarbagePolicy;
 use super::merging::{MergePass, MergeWrite};
+use crate::expiry::SweepStatus;
 
 /// The state of the cluster and of the repairs, and the effects that a step can have on them.
 pub(crate) trait CompactionContext {
@@ -21,6 +22,8 @@ pub(crate) trait CompactionContext {
     fn has_quarantined_files(&self) -> bool;
     /// Whether this process has looked in its log for the entries of every known loss.
     fn has_checked_all_losses(&self) -> bool;
+    /// Says whether the memories are deleted that had expired when a purge was last requested.
+    fn get_sweep_status(&self) -> SweepStatus;
     /// Makes the scrub worker remove the content that `policy` allows from the salvage files.
     fn request_salvage_purge(&self, policy: GarbagePolicy);
     /// Submits one merging update of `pass`. The pass repeats it unless it finishes.

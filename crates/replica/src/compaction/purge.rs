@@ -16,6 +16,7 @@ use super::pass::PassRunner;
 use super::purge_request::{Purge, PurgeCause};
 use super::schedule::compute_min_pass_interval;
 use crate::Progress;
+use crate::expiry::SweepStatus;
 use crate::store::snapshot::Snapshot;
 
 /// A shorter wait is usual, as for a peer's acknowledgement, and is not worth a partial pass.
@@ -172,8 +173,13 @@ impl Compactor {
         let now = self.host.get_monotonic_time();
         let (has_advanced, has_obstacle) = match &mut pending.stage {
             Stage::Merging(pass) if pass.is_finished() => {
-                self.enter_rewriting_stage(context, pending);
-                return true;
+                // A request also covers the memories that have expired.
+                let status = pass.is_requested.then(|| context.get_sweep_status());
+                if status.is_none_or(|status| status == SweepStatus::Finished) {
+                    self.enter_rewriting_stage(context, pending);
+                    return true;
+                }
+                (false, status == Some(SweepStatus::Blocked))
             }
             Stage::Merging(pass) => {
                 let result = self.advance_merge_pass(context, pass);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use recallstore_model::{Incarnation, ReplicaName, Sequence, StoreError, Timestamp};
+use recallstore_model::{DateTime, Incarnation, ReplicaName, Sequence, StoreError, Timestamp};
 use recallstore_storage::StorageError;
 
 use crate::RequestError;
@@ -14,6 +14,8 @@ pub(crate) trait ReadEnvironment: Sync {
     /// Returns the current snapshot, or the reason why the replica is not ready.
     fn load_ready_snapshot(&self) -> Result<Arc<Snapshot>, StoreError>;
     fn read_version_clock(&self) -> Timestamp;
+    /// Returns the date that decides which memories have expired.
+    fn read_date(&self) -> DateTime;
     fn advance_version_clock(&self, timestamp: Timestamp);
     /// Lists the members that are known to hold an entry of this replica's log, in ascending order.
     fn list_holders(&self, origin: Incarnation, sequence: Sequence) -> Vec<ReplicaName>;

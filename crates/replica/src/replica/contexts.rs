@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use recallstore_model::{
-    CheckpointRecord, Dependencies, Entries, ErrorCode, Incarnation, LogPosition, ReplicaName,
-    Sequence, StoreError, Timestamp, VersionVector,
+    CheckpointRecord, DateTime, Dependencies, Entries, ErrorCode, Incarnation, LogPosition,
+    ReplicaName, Sequence, StoreError, Timestamp, VersionVector,
 };
 use recallstore_replication::Replicator;
 use recallstore_storage::{ExecutionMode, LogWriter, RowKey, StorageError, StorageResult};
@@ -13,6 +13,7 @@ use crate::compaction::context::CompactionContext;
 use crate::compaction::dead_versions::GarbagePolicy;
 use crate::compaction::merging::{MergePass, MergeWrite};
 use crate::error::Failure;
+use crate::expiry::SweepStatus;
 use crate::horizon::context::CheckpointContext;
 use crate::read::environment::ReadEnvironment;
 use crate::store::snapshot::Snapshot;
@@ -27,6 +28,10 @@ impl ReadEnvironment for Replica {
 
     fn read_version_clock(&self) -> Timestamp {
         self.clocks.read_version_clock()
+    }
+
+    fn read_date(&self) -> DateTime {
+        self.clocks.get_date()
     }
 
     fn advance_version_clock(&self, timestamp: Timestamp) {
@@ -126,6 +131,10 @@ impl CompactionContext for Replica {
 
     fn has_checked_all_losses(&self) -> bool {
         self.repairer.has_checked_all_losses(&self.store.load_snapshot())
+    }
+
+    fn get_sweep_status(&self) -> SweepStatus {
+        self.sweeper.get_requested_status()
     }
 
     fn request_salvage_purge(&self, policy: GarbagePolicy) {

@@ -17,6 +17,7 @@ use crate::compaction::Compactor;
 use crate::conflicts::ConflictTracker;
 use crate::control::split::Splitter;
 use crate::control::system_writer::SystemWriter;
+use crate::expiry::ExpirySweeper;
 use crate::faults::FaultReporter;
 use crate::horizon::Checkpointer;
 use crate::lsm::LsmScheduler;
@@ -31,9 +32,10 @@ use crate::time::TimeRecorder;
 use crate::write::bulk_catch_up::BulkCatchUp;
 use crate::write::{CommitLog, WritePath};
 use crate::{
-    Auditor, Clocks, ConflictCursor, ConflictPage, Host, KeyRegistry, LogPinner, LossAdmin,
-    MemberAdmin, MemoryAccounting, PeerPath, PreparedWrite, ReadPath, ReadResponse, ReplicaConfig,
-    RequestResult, SessionLossDetector, ShardState, Status, WriteCallback, WriteRequest,
+    Auditor, Clocks, ConflictCursor, ConflictPage, ExpiryStatus, Host, KeyRegistry, LogPinner,
+    LossAdmin, MemberAdmin, MemoryAccounting, PeerPath, PreparedWrite, ReadPath, ReadResponse,
+    ReplicaConfig, RequestResult, SessionLossDetector, ShardState, Status, WriteCallback,
+    WriteRequest,
 };
 
 /// One replica of the store.
@@ -62,6 +64,7 @@ pub struct Replica {
     time_recorder: Mutex<TimeRecorder>,
     lsm: Arc<LsmScheduler>,
     checkpointer: Checkpointer,
+    sweeper: ExpirySweeper,
     repairer: Repairer,
     memory: MemoryAccounting,
     disk_space: DiskSpace,
@@ -79,9 +82,10 @@ impl Replica {
         self.lsm.start_rebuild();
     }
 
-    /// Purges the content of all versions that are dead now, whatever their age. The status shows
-    /// a compaction from this call until that is done. A restart discards the request.
+    /// Purges the content of all versions that are dead or expired now, whatever their age. The status
+    /// shows a compaction from this call until that is done. A restart discards the request.
     pub fn start_compaction(&self) {
+        self.sweeper.request_sweep();
         self.compactor.request_purge();
     }
 
@@ -113,6 +117,10 @@ impl Replica {
         let settings = &config.settings;
         StatusReporter { settings, store, core, clocks, readiness, faults, compactor, checkpointer }
             .get_status()
+    }
+
+    pub fn get_expiry_status(&self) -> ExpiryStatus {
+        self.sweeper.get_status()
     }
 
     /// Says whether a load balancer should send requests to this replica.
@@ -204,7 +212,7 @@ impl Replica {
     }
 
     pub fn session_losses(&self) -> SessionLossDetector<'_> {
-        SessionLossDetector { store: &self.store, core: &self.core }
+        SessionLossDetector { store: &self.store, core: &self.core, clocks: &self.clocks }
     }
 
     pub fn auditor(&self) -> Auditor<'_> {

@@ -13,6 +13,7 @@ use crate::components::Components;
 use crate::conflicts::ConflictTracker;
 use crate::control::membership::MembershipState;
 use crate::control::split::Splitter;
+use crate::expiry::ExpirySweeper;
 use crate::faults::FaultReporter;
 use crate::horizon::Checkpointer;
 use crate::horizon::clean_file::restore_clean_state;
@@ -164,6 +165,7 @@ impl Replica {
             core,
             bulk_catch_up,
         };
+        let sweeper = ExpirySweeper::new(&components);
         let repairer = Repairer::new(&components, stored_repairs, now);
         let Components {
             config,
@@ -205,6 +207,7 @@ impl Replica {
             bulk_catch_up,
             lsm,
             compactor,
+            sweeper,
             repairer,
             splitter,
         };

@@ -86,7 +86,10 @@ impl Replica {
                 check_result(self.record_time());
                 let running_time =
                     self.time_recorder.lock().get_running_time(self.host.get_monotonic_time());
-                Ok(check_result(self.checkpointer.run_step(self, running_time)))
+                let has_more_work = check_result(self.checkpointer.run_step(self, running_time));
+                Ok(has_more_work
+                    | (self.may_compact()
+                        && check_result(self.sweeper.run_step(&self.write_path()))))
             }
             Worker::Scrub => {
                 self.store.free_retired_state();

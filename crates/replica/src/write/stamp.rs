@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use recallstore_model::{Entries, Stamp, Timestamp};
+use recallstore_model::{Entries, Stamp, StoreError, Timestamp};
 use recallstore_replication::FrameSpan;
 
 use super::pending::PendingWrite;
@@ -26,6 +26,9 @@ impl WritePath<'_> {
         let checkpoint_time = snapshot.control.checkpoints.get_latest_time();
         let (mut clock_time, date_offset) =
             (self.environment.read_version_clock(), self.environment.measure_date_offset());
+        // A checkpoint relies on this bound.
+        let min_timestamp =
+            checkpoint_time.max(clock_time - self.config.settings.compute_max_backdating());
         let mut first_sequence = snapshot.watermark.get(self.config.origin.incarnation).next();
         let (mut frames, mut pending) = (Vec::new(), Vec::with_capacity(writes.len()));
         let mut group_timestamps = BTreeMap::new();
@@ -53,11 +56,22 @@ impl WritePath<'_> {
                 callback(Err(error));
                 continue;
             }
+            // No update may follow the commit boundary that a permit for the memory's delete relies on.
+            if let Err(error) = draft.check_expiry(|| self.environment.read_date()) {
+                callback(Err(error));
+                continue;
+            }
             // A held version can equal the clock's reading, and each write takes longer than this.
             clock_time = clock_time + Duration::from_nanos(1);
             let timestamp = match request.action {
                 // Each entry then directly follows its base, and overtakes no later update.
                 WriteAction::Merge(_) => Timestamp(0),
+                WriteAction::Expire { timestamp, .. } if timestamp < min_timestamp => {
+                    let message = format!("the timestamp {timestamp} of an expiry is too old");
+                    callback(Err(StoreError::invalid_timestamp(message, min_timestamp)));
+                    continue;
+                }
+                WriteAction::Expire { timestamp, .. } => timestamp,
                 _ => draft.timing.key_timestamp().unwrap_or(clock_time),
             };
             draft.builder.set_default_date(date_offset.convert_timestamp(timestamp));

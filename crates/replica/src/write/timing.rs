@@ -10,6 +10,7 @@ use recallstore_model::{
 };
 
 use crate::WriteOptions;
+use crate::config::compute_max_key_age;
 
 #[derive(Clone, Copy)]
 pub(super) struct WriteTiming {
@@ -109,13 +110,14 @@ impl WriteTiming {
         } else {
             key_lifetime
         };
+        let max_commit_age = compute_max_key_age(key_lifetime);
         let cause = if timestamp > self.arrival_time + MAX_CLOCK_ERROR {
             format!("is more than {MAX_CLOCK_ERROR:?} ahead of Recall-Time")
         } else if timestamp < self.arrival_time - max_age {
             format!("is more than {max_age:?} old")
-        } else if timestamp < clock_time - 2 * key_lifetime {
-            // A checkpoint relies on this bound, however long the request has waited.
-            format!("is more than {:?} old", 2 * key_lifetime)
+        } else if timestamp < clock_time - max_commit_age {
+            // Checkpoints and expiry rely on this bound, however long the request has waited.
+            format!("is more than {max_commit_age:?} old")
         } else if timestamp < checkpoint_time {
             // That checkpoint used a shorter `key_lifetime`. The deletes that followed an earlier
             // attempt may have been dropped.

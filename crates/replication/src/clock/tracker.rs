@@ -33,6 +33,13 @@ impl ClockTracker {
         self.own.get_monotonic_time()
     }
 
+    /// Returns the minimum of the wall clocks that this replica and its peers have last reported.
+    pub fn find_earliest_wall_time(&self, table: &ReplicaTable) -> Timestamp {
+        let samples = table.iter_peers().map(|peer| peer.clock);
+        let times = samples.map(|sample| sample.map_or(Timestamp(0), |each| each.report.wall_time));
+        times.fold(self.own.get_wall_time(), Ord::min)
+    }
+
     /// Builds the report for a heartbeat. It echoes the latest report of a connected `receiver`.
     pub fn build_clock_report(&self, receiver: Option<&Peer>) -> ClockReport {
         self.own

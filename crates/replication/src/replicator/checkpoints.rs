@@ -50,6 +50,11 @@ impl Replicator {
         ))
     }
 
+    /// Returns a time that the uncorrected wall clock of every member has reached.
+    pub fn find_earliest_wall_time(&self) -> Timestamp {
+        self.clocks.find_earliest_wall_time(&self.table)
+    }
+
     pub fn poll_replication_round<'a>(&self, round: &'a mut ReportRound) -> RoundStatus<'a> {
         round.poll_status(self.find_link_epoch(), &self.table)
     }

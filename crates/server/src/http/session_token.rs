@@ -89,7 +89,9 @@ impl RequestToken {
             } else {
                 context.iter_active_watermark().collect()
             },
+            read_at: context.date,
             shard_watermarks: Default::default(),
+            shard_read_at: Default::default(),
             unreached_replicas: context.cluster.list_uncovered_members(&context.watermark),
         }
     }

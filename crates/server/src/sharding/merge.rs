@@ -77,6 +77,7 @@ struct ShardPage<'a> {
     comparable_count: usize,
     replica: ReplicaName,
     token: String,
+    read_at: &'a str,
     watermark: Watermark,
     #[serde(default)]
     unreached_replicas: Vec<ReplicaName>,
@@ -147,12 +148,14 @@ impl MergedPage {
         }
         self.end_key = self.items.last().filter(|_| has_more).map(|(key, _)| key.clone());
 
-        let ShardPage { replica, token, watermark, unreached_replicas, .. } = page;
+        let ShardPage { replica, token, read_at, watermark, unreached_replicas, .. } = page;
         Ok(ReadFields {
             replica,
             token,
+            read_at: DateTime::parse(read_at).ok_or_else(|| Error::custom("read_at is no date"))?,
             watermark,
             shard_watermarks: BTreeMap::new(),
+            shard_read_at: BTreeMap::new(),
             unreached_replicas,
         })
     }
@@ -187,18 +190,25 @@ impl MergedPage {
 pub(crate) struct MergedReadFields {
     pub token: TokenSet,
     shard_watermarks: BTreeMap<ShardId, Watermark>,
+    shard_read_at: BTreeMap<ShardId, DateTime>,
     unreached_replicas: Vec<ReplicaName>,
 }
 
 impl MergedReadFields {
     pub fn new(token: TokenSet) -> Self {
-        Self { token, shard_watermarks: BTreeMap::new(), unreached_replicas: Vec::new() }
+        Self {
+            token,
+            shard_watermarks: BTreeMap::new(),
+            shard_read_at: BTreeMap::new(),
+            unreached_replicas: Vec::new(),
+        }
     }
 
     /// `read` is the answer of `shard_id` to a request with `sent_token`.
     pub fn add_fields(&mut self, shard_id: ShardId, sent_token: &str, read: ReadFields) {
         self.token.merge_response(sent_token, &read.token);
         self.shard_watermarks.insert(shard_id, read.watermark);
+        self.shard_read_at.insert(shard_id, read.read_at);
         self.unreached_replicas.extend(read.unreached_replicas);
     }
 
@@ -214,7 +224,9 @@ impl MergedReadFields {
             replica,
             token,
             watermark: Watermark::default(),
+            read_at: self.shard_read_at.values().copied().min().unwrap_or_default(),
             shard_watermarks: self.shard_watermarks.clone(),
+            shard_read_at: self.shard_read_at.clone(),
             unreached_replicas: self.unreached_replicas.iter().copied().sorted().dedup().collect(),
         }
     }
@@ -248,6 +260,7 @@ mod tests {
                     "memories": items[..page_length].iter().map(render_item).collect_vec(),
                     "next_cursor": (page_length < items.len()).then_some("cursor"),
                     "replica": "r1-1", "token": "", "watermark": {},
+                    "read_at": "2027-01-10T00:00:00Z",
                 });
                 merged.add_response(body.to_string().as_bytes()).unwrap();
                 expected.extend(items);

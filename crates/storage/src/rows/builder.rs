@@ -8,7 +8,7 @@ use super::bloom::{BloomFilter, KeyClass};
 use super::page::{PAGE_ROW_COUNT, Page, encode_page};
 use super::run::{Footer, RowCounts, SECTION_COUNT, Section};
 use super::scan::MAX_SCAN_PAGE_COUNT;
-use super::{Row, RowRun};
+use super::{ExpiryRow, Row, RowRun};
 use crate::{LogSummary, RunWriter, StorageResult};
 
 /// A section's rows are written in groups of this size, so that a scan can read its pages together.
@@ -64,6 +64,11 @@ impl RowRunBuilder {
                 self.append_row(Section::Operations, row)
             }
         }
+    }
+
+    /// The expiry rows must be in order.
+    pub fn push_expiry_row(&mut self, row: ExpiryRow) -> StorageResult<()> {
+        self.append_row(Section::Expiries, row.0)
     }
 
     pub fn finish_run(mut self, summary: &LogSummary) -> StorageResult<RowRun> {

@@ -55,7 +55,9 @@ pub fn find_changes(input: &WriteInput, index: usize, entry: Entry<'_>) -> Memor
     let (kind, id, changes) = match &input.action {
         WriteAction::Erase => (OperationKind::Erase, None, MemoryChanges::default()),
         WriteAction::DeleteMatching(_) => (OperationKind::Delete, None, MemoryChanges::default()),
-        WriteAction::Merge(_) => unreachable!("no client sends a merging update"),
+        WriteAction::Merge(_) | WriteAction::Expire { .. } => {
+            unreachable!("no client sends a merging update or an expiry delete")
+        }
         WriteAction::Import(memories) => {
             let (id, memory) =
                 memories.iter().find(|(id, _)| id == entry.id()).unwrap_or(&memories[0]);

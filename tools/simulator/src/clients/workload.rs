@@ -184,6 +184,7 @@ impl Simulation {
 
     /// Selects some fields of `all`, or replaces its metadata by a patch.
     fn draw_changes(&mut self, all: MemoryChanges, needs_embedding: bool) -> MemoryChanges {
+        let all = MemoryChanges { expires_at: None, ..all };
         let MemoryChanges { text, metadata, embedding, created_at, updated_at, .. } = all.clone();
         let dates = MemoryChanges { created_at, updated_at, ..MemoryChanges::default() };
         match self.rng.u32(..10) {

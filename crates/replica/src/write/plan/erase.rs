@@ -7,7 +7,7 @@ use super::{Planner, ViewSummary};
 impl Planner<'_> {
     /// Encodes the one entry that hides the memories in `view`.
     pub fn plan_erase(&mut self, view: &ViewSummary) {
-        let (erased_count, mut seen) = (view.earlier_count, view.entry_ids.clone());
+        let mut seen = view.entry_ids.clone();
         self.draft.timing.record_held_version(view.latest_creation);
         if let Some(creation) = view.equal_creation {
             self.draft.timing.exclude_timestamp(creation);
@@ -23,11 +23,11 @@ impl Planner<'_> {
         let provenance = Provenance::default();
         let history = EntryHistory {
             parents: &parents,
-            erased_count: Some(erased_count),
+            erased_count: Some(view.unexpired_count),
             provenance: Some(&provenance),
             ..EntryHistory::default()
         };
-        self.draft.has_ineffective_removal = erased_count == 0;
+        self.draft.has_ineffective_removal = view.earlier_count == 0;
         self.push_tombstone(OperationKind::Erase, "", &history);
     }
 }

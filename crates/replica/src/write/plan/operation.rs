@@ -37,7 +37,8 @@ pub(super) fn list_written_fields(operation: OperationFields<'_>) -> Vec<FieldId
         (FieldId::EMBEDDING, operation.text.is_none() && operation.embedding.is_some()),
         (FieldId::METADATA, operation.metadata.is_some()),
         (FieldId::CREATED_AT, operation.created_at.is_some()),
-        (FieldId::UPDATED_AT, true),
+        (FieldId::UPDATED_AT, !operation.changes_only_expiry()),
+        (FieldId::EXPIRES_AT, operation.expires_at.is_some()),
     ];
     let mut written = Vec::from_iter(fixed.iter().filter(|item| item.1).map(|item| item.0));
     let keys = operation.metadata_patch.map(list_keys).unwrap_or_default();
@@ -138,7 +139,12 @@ fn replace_values<'a>(
         embedding_kind,
         embedding_bytes,
         created_at: operation.created_at.or(base.created_at),
-        updated_at: operation.get_updated_at(),
+        updated_at: if operation.changes_only_expiry() {
+            base.updated_at
+        } else {
+            operation.get_updated_at()
+        },
+        expires_at: operation.expires_at.unwrap_or(base.expires_at),
         revisions: base.revisions,
     }
 }

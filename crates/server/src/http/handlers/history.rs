@@ -29,16 +29,18 @@ pub(in crate::http) fn convert_trace<'a>(
     let mut stored = None;
     if let Some(memory) = &trace.memory {
         let (memory, entry) = (memory.as_entry(), trace.current.as_entry());
-        let is_merged = (memory.text(), memory.metadata()) != (entry.text(), entry.metadata());
+        let get_values = |entry: Entry<'a>| (entry.text(), entry.metadata(), entry.expires_at());
+        let is_merged = get_values(memory) != get_values(entry);
         stored = (is_admin && is_merged).then(|| convert_entry(entry));
-        let LogEntry { text, metadata, .. } = LogEntry::from(memory);
-        (current.text, current.metadata) = (text, metadata);
+        let LogEntry { text, metadata, expires_at, .. } = LogEntry::from(memory);
+        (current.text, current.metadata, current.expires_at) = (text, metadata, expires_at);
     }
     TraceResponse {
         current,
         stored,
         conflicts: trace.conflicts.iter().map(|each| convert_conflict(each, is_admin)).collect(),
         fields: convert_fields(trace),
+        expired_at: trace.expired_at,
         history: trace.history.iter().map(|entry| convert_entry(entry.as_entry())).collect(),
         history_truncated: trace.is_truncated,
         held_by: trace.held_by.clone(),
@@ -47,7 +49,7 @@ pub(in crate::http) fn convert_trace<'a>(
 }
 
 fn convert_fields(trace: &Trace) -> Option<FieldSources> {
-    let (mut text, mut embedding, mut metadata) = (None, None, None);
+    let (mut text, mut embedding, mut metadata, mut expires_at) = (None, None, None, None);
     let mut metadata_keys = BTreeMap::new();
     for &(ref name, origin, sequence) in &trace.fields {
         let source = EntryId { origin, sequence };
@@ -55,10 +57,17 @@ fn convert_fields(trace: &Trace) -> Option<FieldSources> {
             FieldName::Text => text = Some(source),
             FieldName::Embedding => embedding = Some(source),
             FieldName::Metadata => metadata = Some(source),
+            FieldName::ExpiresAt => expires_at = Some(source),
             FieldName::MetadataKey(key) => _ = metadata_keys.insert(key.clone(), source),
         }
     }
-    Some(FieldSources { text: text?, embedding: embedding?, metadata: metadata?, metadata_keys })
+    Some(FieldSources {
+        text: text?,
+        embedding: embedding?,
+        metadata: metadata?,
+        expires_at,
+        metadata_keys,
+    })
 }
 
 /// Unless `is_admin`, it names only the metadata keys that the live memory has.
@@ -69,6 +78,7 @@ pub(in crate::http) fn convert_conflict(conflict: &Conflict, is_admin: bool) -> 
         (FieldId::EMBEDDING, ConflictField::Embedding),
         (FieldId::METADATA, ConflictField::Metadata),
         (FieldId::CREATED_AT, ConflictField::CreatedAt),
+        (FieldId::EXPIRES_AT, ConflictField::ExpiresAt),
     ];
     let fields = names.into_iter().filter(|(field, _)| conflict.fields.contains(field));
     let keys = conflict.keys.iter();

@@ -42,6 +42,7 @@ impl StatusHandler {
             memory: self
                 .memory_monitor
                 .sample_memory(&self.replica, self.host.links.count_queued_bytes()),
+            expiry: self.replica.get_expiry_status(),
             horizon: self.replica.get_status().horizon,
             tombstone_retention: self.replica.config().settings.tombstone_retention,
             requests: self.metrics,

@@ -41,8 +41,8 @@ pub(super) async fn parse_action(
             let replaces_field =
                 patch.text.is_some() || patch.metadata.is_some() || patch.embedding.is_some();
             if replaces_field && matches!(precondition, Precondition::Exists) {
-                let message = "a PATCH of more than metadata_patch needs an If-Match header with \
-                               the ETag of a get or write, not *";
+                let message = "a PATCH of more than metadata_patch and expires_at needs an If-Match \
+                               header with the ETag of a get or write, not *";
                 return Err(StoreError::new(ErrorCode::PreconditionRequired, message));
             }
             Operation::Update { id, precondition, changes: convert_patch(patch) }
@@ -100,6 +100,7 @@ fn convert_operation(operation: BatchOperation) -> ApiResult<Operation> {
         embedding,
         created_at,
         updated_at,
+        expires_at,
     } = operation;
     let creates = matches!(op, Add | Put);
     for (name, is_present, is_allowed, is_required) in [
@@ -111,6 +112,7 @@ fn convert_operation(operation: BatchOperation) -> ApiResult<Operation> {
         ("embedding", embedding.is_some(), op != Delete, false),
         ("created_at", created_at.is_some(), op != Delete, false),
         ("updated_at", updated_at.is_some(), op != Delete, false),
+        ("expires_at", expires_at.is_some(), op != Delete, false),
     ] {
         let rule = match is_present {
             true if !is_allowed => "not allowed",
@@ -125,13 +127,25 @@ fn convert_operation(operation: BatchOperation) -> ApiResult<Operation> {
         Add | Put => {
             let (text, metadata) =
                 (text.unwrap_or_default(), metadata.filter(|json| json.get() != "null"));
-            let memory =
-                convert_memory(MemoryBody { text, metadata, embedding, created_at, updated_at });
+            let memory = convert_memory(MemoryBody {
+                text,
+                metadata,
+                embedding,
+                created_at,
+                updated_at,
+                expires_at: expires_at.flatten(),
+            });
             if op == Add { Operation::Add { memory } } else { Operation::Put { id, memory } }
         }
         Update => {
             let precondition = headers::parse_if_match(if_match.as_deref().unwrap_or("*"));
-            let changes = convert_patch(MemoryPatch { text, metadata, metadata_patch, embedding });
+            let changes = convert_patch(MemoryPatch {
+                text,
+                metadata,
+                metadata_patch,
+                embedding,
+                expires_at,
+            });
             let changes = MemoryChanges { created_at, updated_at, ..changes };
             Operation::Update { id, precondition, changes }
         }
@@ -146,6 +160,7 @@ fn convert_memory(body: MemoryBody) -> MemoryInput {
         embedding: body.embedding.map_or(EmbeddingInput::BuiltIn, convert_embedding),
         created_at: body.created_at,
         updated_at: body.updated_at,
+        expires_at: body.expires_at,
         ..MemoryInput::default()
     }
 }
@@ -156,6 +171,7 @@ fn convert_patch(patch: MemoryPatch) -> MemoryChanges {
         metadata: patch.metadata.map(convert_metadata),
         metadata_patch: patch.metadata_patch.map(convert_metadata),
         embedding: patch.embedding.map(convert_embedding),
+        expires_at: patch.expires_at,
         ..MemoryChanges::default()
     }
 }
