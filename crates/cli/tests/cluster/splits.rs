@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use recallstore_client::api::MemoryBody;
 use recallstore_client::{Client, ClientOptions, WriteOptions};
+use recallstore_model::DateTime;
 use recallstore_testkit::{Cluster, DEFAULT_TIMEOUT, ReplicaProcess, Response, wait_until};
 use serde_json::{Value, json};
 
@@ -115,6 +116,33 @@ fn a_repeated_write_gets_its_first_receipt_after_a_split_and_a_restart() {
     let count =
         cluster["r1-3"].send_json("POST /v1/count", json!({"assistants": "all", "token": token}));
     assert_eq!(count.expect_ok()["count"], 3);
+}
+
+#[test]
+fn both_children_hide_and_delete_their_memories_that_expire() {
+    let cluster = start_parent();
+    let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap() + Duration::from_secs(4);
+    let (soon, late) = (DateTime(time.as_micros() as i64).to_string(), "2100-01-01T00:00:00Z");
+    for assistant in ASSISTANTS {
+        let operations = [("soon", &*soon), ("late", late)]
+            .map(|(id, time)| json!({"op": "put", "id": id, "text": "tea", "expires_at": time}));
+        let route = format!("POST {}", build_path(assistant, "batch"));
+        cluster["r1-1"].send_json(&route, json!({"operations": operations})).expect_ok();
+    }
+    split_root(&cluster);
+    for replica in cluster.replicas() {
+        for assistant in ASSISTANTS {
+            let path = build_path(assistant, "memories/soon/trace");
+            wait_until(&format!("{path} shows a delete on {}", replica.name), || {
+                replica.build_request("GET", &path).send().json["current"]["op"] == "delete"
+            });
+        }
+        let page = replica.send_json("POST /v1/list", json!({"assistants": "all"})).expect_ok();
+        assert_eq!(collect_field(&page["memories"], "expires_at"), json!(vec![late; 6]));
+        let shard_times = page["shard_read_at"].as_object().unwrap();
+        assert_eq!(shard_times.len(), 2);
+        assert!(shard_times.values().any(|time| *time == page["read_at"]), "{page}");
+    }
 }
 
 #[test]
