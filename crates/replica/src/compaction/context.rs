@@ -5,7 +5,15 @@ use recallstore_storage::{StorageError, StorageResult};
 
 use super::dead_versions::GarbagePolicy;
 use super::merging::{MergePass, MergeWrite};
-use crate::expiry::SweepStatus;
+
+/// The progress of the sweep for expired memories that a purge has requested.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SweepStatus {
+    Finished,
+    Running,
+    /// It makes no progress, as while a member is unreachable.
+    Blocked,
+}
 
 /// The state of the cluster and of the repairs, and the effects that a step can have on them.
 pub(crate) trait CompactionContext {

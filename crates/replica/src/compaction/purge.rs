@@ -10,13 +10,12 @@ use recallstore_model::{LogPosition, Timestamp};
 use recallstore_storage::StorageResult;
 
 use super::Compactor;
-use super::context::CompactionContext;
+use super::context::{CompactionContext, SweepStatus};
 use super::merging::MergePass;
 use super::pass::PassRunner;
 use super::purge_request::{Purge, PurgeCause};
 use super::schedule::compute_min_pass_interval;
 use crate::Progress;
-use crate::expiry::SweepStatus;
 use crate::store::snapshot::Snapshot;
 
 /// A shorter wait is usual, as for a peer's acknowledgement, and is not worth a partial pass.

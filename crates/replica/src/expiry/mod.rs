@@ -19,6 +19,7 @@ use recallstore_storage::{ExecutionMode, ExpiryBound, StorageResult};
 
 use self::permit::{DeletePermit, PermitRequest};
 use self::sweep::{Sweep, SweepStep};
+use crate::compaction::context::SweepStatus;
 use crate::components::Components;
 use crate::shared_core::SharedCore;
 use crate::store::Store;
@@ -75,15 +76,6 @@ struct WriteCounts {
     /// The writes that have no result yet.
     running_count: AtomicUsize,
     deleted_count: AtomicU64,
-}
-
-/// How far the sweep is that `request_sweep` has asked for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum SweepStatus {
-    Finished,
-    Running,
-    /// It makes no progress, as while a member is unreachable.
-    Blocked,
 }
 
 #[derive(Clone, Copy, Debug)]

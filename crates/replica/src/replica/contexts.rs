@@ -10,10 +10,10 @@ use recallstore_replication::Replicator;
 use recallstore_storage::{ExecutionMode, LogWriter, RowKey, StorageError, StorageResult};
 
 use crate::compaction::context::CompactionContext;
+use crate::compaction::context::SweepStatus;
 use crate::compaction::dead_versions::GarbagePolicy;
 use crate::compaction::merging::{MergePass, MergeWrite};
 use crate::error::Failure;
-use crate::expiry::SweepStatus;
 use crate::horizon::context::CheckpointContext;
 use crate::read::environment::ReadEnvironment;
 use crate::store::snapshot::Snapshot;
