@@ -96,3 +96,30 @@ A third model read these changes, none of which it had written.
 | `check_single_winners` | The first second of a cut or pause excuses nothing, and so a shorter one excuses nothing at all. A planted reset tests that. The other second of the promised 2 s allows for the heartbeat interval and the reconnection. A fault that starts while its link may still be closed continues the earlier one. A run with the 20 faults that need no loop device, and one with five kinds on two tenants, passed with 1 and 5 excused pairs. The 2.5 s after a longer fault remain, and so does the gap for batches. |
 | `shard_provisioning` | It requires the refusal again. No file says whether the parent ever existed, so the start tests the condition of the fault: an empty disk, a map that has split `[shard]`, and no configured member outside the replica's own child. Old files that name a member of another child still start, and so does a disk with data. |
 | T1 | It names both refusals. |
+
+# The changes after that review
+
+A fourth model read these changes up to `c88518b9`, none of which it had written. It planted no bug in the simulator.
+
+| Change | Verdict | Evidence, and what it misses |
+|---|---|---|
+| Seeds with dropped tombstones restore no old log over a last copy. | Refuses more than it must | An obsolete disk supplies nothing, so that fault is a double loss. But the refusal also covers a snapshot within the retention, which E5 promises to work. Only seeds without horizons still test that. |
+| They replace no log once a member was added and another disk may be obsolete. | Refuses more than it must | The limits excuse only old disks on every member that the others know. The refusal needs one such disk, and any addition of the whole run. |
+| A copy on a disk that may be obsolete counts as destroyed, and a forced wipe tells S7 so. | As strict | S7 accepts a loss only of what that disk held, and E5 says that such a disk supplies nothing. |
+| E3 lets a new member lack the cut of a checkpoint. | As strict | It needs a held checkpoint from before that node existed, and a missing entry of that record. E3 names this case. |
+| S7's model ranks a recovered put above earlier updates. | As strict | It accepts one state, as before, and the ETag and every read are still compared with it. Its condition copies the product's, so an error in that condition would pass. |
+| The narrowed growth check | Stricter, and nearly exact | It excuses `invalid_timestamp` after the history retention, although a key lives for at least an hour (T2). A later repeat carries a later token, and so can get that error, but a retry cannot. Only a run with a short retention is affected. |
+| The narrowed C7 check | Too weak, and replaced | It excused every write that was unacknowledged at a crash, and every pause of over 1 s. That hid [a second winner](bugs/returning-write-was-second-winner.md). |
+
+## What is stricter now
+
+| Check | Now | What it still misses |
+|---|---|---|
+| C7 | It compares the first acknowledgements, replays included, and reads the ETags of batches. One crash or pause excuses nothing. A cut between the two replicas excuses only overlapping requests, unless a second member was unreached. Two new planted faults test it. | The 2.5 s after a cut. The workload sends no ETag in a batch, although the Python client turns its updates into batches. |
+| `--tombstone-retention` | The retention counts from the last time at which a member was still stopped, or showed a watermark without the delete. Two planted faults test that. A cluster audit precedes the rolling restart. | The gaps are still not matched to the checkpoints, because no interface lists those. `clocks_ahead` is still skipped. |
+
+## Changes of that model, which nobody else has read
+
+- The simulator's C5 checker follows [the new rule for imports](bugs/imports-lose-to-each-other.md), and no longer requires the report of an update that lost to its own batch.
+- `test_replacing_import_loses_to_an_update_of_the_embedding` expects the metadata among the lost fields.
+- The hook of `test_delete_during_a_removal_of_the_other_link_removes_entity` deletes the second memory only once, because the removal is now planned again.

@@ -1,6 +1,6 @@
 # Wrong answers that need at most one fault
 
-Release 0.4.0 listed several wrong results under default settings with plain use or one fault. This entry records the last two attempts at them, and the state of each.
+Release 0.4.0 listed several wrong results under default settings with plain use or one fault. This entry records two failed attempts at them, and the state of each.
 
 ## Two attempts that failed
 
@@ -11,7 +11,7 @@ The [first attempts](bugs/import-id-depended-on-notation.md) looked the old id u
 The argument needs an id from an earlier release. An option for ids of a new kind would avoid it, but could not be the default.
 
 **Concurrent imports mix.** `protect-imported-metadata.patch` lets an update of the embedding raise the imported metadata with the text. The memory then had the text and the metadata of one import, but the conflict report named the live metadata as lost. The rules find the surviving import from the last update, except for the text. Three simulator scenarios failed too, but the patch changes the simulator's model only in part, so that proves nothing.
-It exchanges one wrong answer for another, so it was not kept. This is no proof that a fix is impossible. The next step is to choose one surviving import for all fields in `find_winner` and `keys.rs`, and in the C5 checker. `created_at` needs another place for its rank, because its revision holds the attempt's date.
+It exchanged one wrong answer for another, so it was not kept. [A rank for the whole import](bugs/concurrent-imports-mixed.md) has fixed this since.
 
 ## State
 
@@ -19,9 +19,10 @@ Each test below ran on real processes, and is in `tools/regressions/`.
 
 | Fault | State | Test |
 |---|---|---|
-| `If-Match` loses updates | [Fixed](conditional-writes.md) among members that reach each other, also under a crash, a restart or a backlog. Both sides of a partition can win, as can a write that was unacknowledged when its replica crashed. | `test_conditional_writes.py` |
+| `If-Match` loses updates | [Fixed](conditional-writes.md) among members that reach each other. A write that returns after a pause or crash is [no second winner](confirmed-updates.md), although both are stored. Both sides of a partition can win, because each sees what it would see without the other write (W4). | `test_conditional_writes.py`, and the partition in `test_open_faults.py`, expected to fail |
+| The TypeScript client abandons a write that waits for its lock | [Fixed](bugs/lock-refusal-after-the-socket-timeout.md). The other clients wait long enough. | `retries.test.ts` of that client, with a mocked delay |
 | A replica without a peer serves erased memories and accepts revoked keys | Fixed after 10 s. The run on real processes covers the key. | `test_isolated_replica.py` |
-| A put with an unknown outcome undoes its session's later update | Fixed for the session's latest 32 such puts. An attempt that is still in transit can undo it. | `test_unresolved_puts.py` |
+| A put with an unknown outcome undoes its session's later update | Fixed for the session's latest 32 such puts, also [for an attempt in transit](bugs/put-in-transit-undid-update.md). | `test_unresolved_puts.py` |
 | A late delete by filter removes a memory that no longer matches | Fixed | `test_late_writes.py` |
 | A retried put keeps removed text | Fixed | `test_late_attempts.py` |
 | An export or delete by filter misses writes early in a silent partition | Fixed: it names the silent members. | `test_connector_reads.py` |
@@ -29,9 +30,9 @@ Each test below ran on real processes, and is in `tools/regressions/`.
 | A put drops a client embedding | [Fixed](bugs/writes-miss-session-reads.md) if its session wrote it, or read it by a get, list or search. Otherwise the put is concurrent, and the loser is reported. | `test_session_reads.py` |
 | A late, erased put hides a later import | [Fixed](import-generations.md): every erase hides every import. | `test_late_attempts.py`, `test_import_reports.py` |
 | An add and an import of one id mix | [Fixed](import-generations.md) | `test_import_reports.py` |
-| Two imports of one id mix | **Open,** after the attempt above. Two imports can also be reported as lost to each other, and two attempts with `replaces` can differ in `updated_at`; neither had an attempt. | `test_import_reports.py`, expected to fail |
-| An import duplicates a line without an id | **Open,** with the checked argument above | `test_import_lines.py`, expected to fail |
-| mem0 keeps a deleted entity's name | Fixed within a region. After concurrent deletes in two regions no call returns it, but it stays stored until that user's next call. | `test_mem0_concurrency.py` |
+| Two imports of one id mix, or lose to each other | [Fixed](bugs/concurrent-imports-mixed.md), as are [their reports](bugs/imports-lose-to-each-other.md) | `test_import_reports.py` |
+| An import duplicates a line without an id | **Open,** after three attempts and with the checked argument above. That argument covers only a cut-off region. A connected replica could look for the other notations of a line, but a line with n whole numbers has 2^n. | `test_import_lines.py`, expected to fail |
+| mem0 keeps a deleted entity's name | [Fixed](bugs/mem0-kept-entity-after-concurrent-deletes.md) between connected regions. **Open** after deletes on both sides of a partition, where no call returns the name, but it stays stored until that user's next call. Only a record for each link would avoid that, and was not built. | `test_mem0_concurrency.py`, with one expected failure |
 | mem0 drops a link | [Fixed](bugs/mem0-entity-links.md) | `test_mem0_concurrency.py` |
 | A LangGraph put resets `created_at` | Fixed | `test_connector_reads.py` |
 | A LangChain search raises without cause | Fixed | `test_connector_reads.py` |
@@ -39,4 +40,20 @@ Each test below ran on real processes, and is in `tools/regressions/`.
 | An import loses to a repeated add without a report | Fixed | `test_listed_conflicts.py` |
 | The conflict counter is one too low | Two causes are fixed, with simulator scenarios. The history check that showed it was not repeated. A restart during a catch-up still loses counts. | `test_conflict_counter.py` |
 
-`test_open_faults.py` has expected failures for the known issues that had none. Those under "Suspected from reading the code" still have no test.
+## The other known issues that need at most one fault
+
+| Fault | State | Test |
+|---|---|---|
+| A batch with an opaque key is reported as lost to itself | [Fixed](bugs/batch-lost-to-itself.md) | `test_conflict_reports.py` |
+| A late put undoes another session's update that its replica lacks | [Excluded](bugs/late-put-undoes-later-update.md) by W4, C3 and E2 | `test_late_writes.py`, expected to fail |
+| A repeat with an opaque key undoes later writes | Excluded by W4: a cut-off replica cannot tell it from a new request. | `test_late_writes.py`, expected to fail |
+| A cut-off region serves erased memories, or ends its catch-up | Excluded by W4 | `test_open_faults.py` and `test_interrupted_catch_up_writes.py`, expected to fail |
+| Two keys with one time on two replicas | **Open,** and [possible](bugs/equal-key-times-share-a-generation.md) with a new version for every delete. It needs a caller that reuses a nanosecond. | `test_late_writes.py`, expected to fail |
+| Two attempts of a replacing import have one ETag and two dates | **Open.** An ETag that covered the date would make the next `replaces` miss the other attempt. | `test_concurrent_creation.py`, expected to fail |
+| A put that its own batch deletes has `superseded` without a report | **Open,** with [a repair to try](bugs/erased-put-before-delete-has-no-report.md). No data is affected. | `test_erased_late_put_reports.py`, expected to fail |
+| A half-closed connection gets no response | **Open.** The outcome is unknown and never wrong, and [hyper's option](bugs/half-closed-connection.md) would execute every abandoned request. | `test_protocol_limits.py`, expected to fail |
+| An export that has passed through `COPY` is misread | Excluded: it equals another export byte for byte. | `test_import_lines.py`, expected to fail |
+| An expired delete is reported as lost to a later put | **Not reproduced.** In 37 scripted schedules that cut the reporter off at a checkpoint, 20 of which dropped the delete, no trace had the report. The repair to try lets a put list the latest checkpoint as a parent until all members hold it, so that the report waits. | None |
+| The conflict counter misses a catch-up that a restart interrupts | **Open,** and not attempted | None |
+
+The known issues under "Suspected from reading the code" have no test either.
