@@ -33,10 +33,19 @@ None of the rejected ones was built.
 - **ETags.** An update records the state that it matched (`FieldId::MATCHED_STATE`, 24 bytes). A repeat, or an attempt that ends over 1.5 s after it requested its lock, waits for the current holders of that lock and for the entries of all linked members. It gets 504 if another request has matched the same state. Neither 200 nor 412 would be true for it.
 - **Puts in transit.** The update itself is the fence, because a member that holds it keeps its fields when the put arrives. So the replica waits until each member reports the update, and fetches what that member held then. If the put is among that, the update is executed again with its timestamped key. A repeat takes the same path, so a hedge cannot pass it.
 
-## Cost
+## Result
 
-These are counted from the code, not measured.
+32 clients incremented 8 counters through two regions of two replicas, 40 ms apart, and repeated every unknown outcome with its key. The replicas were paused for 3 s or killed in turn, 14 times. These are single runs of debug builds, side by side on a loaded machine.
+
+| Build | Acknowledged | ETags with two winners | Writes left unknown for a rival | First attempt, median | Repeat, median |
+|---|---|---|---|---|---|
+| Before | 1,992 | 2 | 0 | 98 ms | 1 ms |
+| After | 2,029 | 0 | 2 | 62 ms | 97 ms |
+
+The first attempt's path is unchanged, so its difference is noise. Two black-box runs with all faults that need no loop device passed the [stricter C7 check](checker-changes-review.md#what-is-stricter-now).
+
+## Cost
 
 - A repeat of a write with an ETag takes two round trips to the farthest member instead of none, and reads the memory's later updates of other origins.
 - Both winners of a partition get 504 for a repeat after the heal, because no entry shows which of them was acknowledged.
-- An update of an id whose put is on no member takes its replication to all members and one more round trip. Behind a backlog of over 2 s it gets 504.
+- An update of an id whose put is on no member takes its replication to all members and one more round trip. Behind a backlog of over 2 s it gets 504. Its latency was not measured.
