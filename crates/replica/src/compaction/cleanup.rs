@@ -169,7 +169,11 @@ impl Compactor {
             Some(end) if end <= rewritable_end => self.clean_next_run(cleanup, snapshot, end),
             Some(end) => {
                 // Each seal wakes this worker, so a repeated request would be a busy loop.
-                if snapshot.log.closed_end().min(snapshot.layout.growing_memtable_start()) < end {
+                // The whole segment must be flushed, also its entries after `end`.
+                let segment_end = snapshot.log.get_segment_range(LogPosition(end.0 - 1)).end;
+                if snapshot.log.closed_end() < end
+                    || snapshot.layout.growing_memtable_start() < segment_end
+                {
                     self.request_seal(end);
                 }
                 Ok(false)

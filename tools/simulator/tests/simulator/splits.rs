@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use recallstore_model::{ErrorCode, ShardId, SplitPhase, SplitRequest};
 use recallstore_replica::{Directory, Readiness, Worker};
-use recallstore_simulator::{Crash, MemberRequest, Parameters, Simulation};
+use recallstore_simulator::{Crash, Image, MemberRequest, Parameters, Simulation};
 
-use crate::{SECOND, UNTIL_HEALED};
+use crate::losses::WIPE_AND_RESTART;
+use crate::{SECOND, UNTIL_HEALED, put_memories};
 
 const LOWER: &str = "alice";
 const UPPER: &str = "zoe";
@@ -343,6 +344,48 @@ fn a_region_that_took_writes_on_snapshots_from_before_the_split_stops_and_keeps_
         }
         cluster.crash_process(0, Crash::PowerLoss);
         cluster.start_process(0);
+    }
+}
+
+/// The replica took the sibling's members for its own, and waited for their answers.
+#[test]
+fn a_loss_does_not_wait_for_the_sibling_if_the_activation_is_salvaged() {
+    let mut cluster = start_cluster(&[4]);
+    // Any member can write the activation, so each origin loses an earlier entry.
+    let ids = [0, 1, 2, 3].map(|node| {
+        cluster.set_assistant(LOWER);
+        cluster.put_memory(node, &format!("m{node}"), "tea").unwrap();
+        let (replica, status) = (cluster.get_replica(node), cluster.get_replica(node).get_status());
+        let origin = replica.config().origin.incarnation;
+        (origin, status.watermark.get(origin))
+    });
+    cluster.propose_split(0, "m").unwrap();
+    cluster.wait_for_convergence();
+    cluster.focus_on_shard(0);
+    ids.into_iter().for_each(|id| cluster.corrupt_all_copies(0, id, WIPE_AND_RESTART));
+    cluster.crash_process(0, Crash::Kill);
+    cluster.restore_directories(0, &Image::default(), &[Directory::Rows, Directory::Index]);
+    cluster.start_process(0);
+    cluster.check_recovery();
+    assert_eq!(cluster.get_replica(2).get_status().lost_entry_count, 4);
+}
+
+/// A flush had ended within the last segment to clean, and only further writes caused the next one.
+#[test]
+fn a_cleanup_ends_wherever_the_last_write_falls() {
+    for (earlier_count, write_count) in (40..56).flat_map(|count| [(count, 3), (count, 6)]) {
+        let mut parameters = Parameters::for_script(&[4]);
+        (parameters.has_splits, parameters.settings.segment_bytes) = (true, 1500);
+        let mut cluster = Simulation::new(parameters);
+        cluster.wait_for_convergence();
+        put_memories(&mut cluster, 0, earlier_count);
+        cluster.propose_split(0, "m").unwrap();
+        run_until_phase(&mut cluster, 0, SplitPhase::Detached);
+        cluster.run_for(Duration::from_millis(1));
+        cluster.starve_worker(0, Worker::Compact, 2 * SECOND);
+        cluster.set_assistant(LOWER);
+        put_memories(&mut cluster, 0, write_count);
+        run_until_phase(&mut cluster, 0, SplitPhase::Complete);
     }
 }
 
