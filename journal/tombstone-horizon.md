@@ -23,6 +23,8 @@ Only a purge removes every version below a delete, so purges run twice in a rete
 
 ## The two limits
 
+[A later attempt](old-disk-hand-over.md) has made the writes of the first one recoverable.
+
 | Limit | What was done | What remains |
 |---|---|---|
 | Obsolete disks that reach only each other take writes, which are lost. | After a downtime of one retention, a majority of the region no longer makes a replica ready. | Snapshots from before the first checkpoint, wrong wall clocks, or old disks on all members that they know. The replica reports how many entries only it holds. |

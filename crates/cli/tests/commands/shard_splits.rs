@@ -208,3 +208,54 @@ fn a_purge_that_a_detach_interrupts_covers_both_children() {
     });
     cluster.replicas().iter().for_each(|replica| assert_eq!(count_secrets(replica), 0));
 }
+
+#[test]
+fn a_disk_from_before_a_split_hands_its_writes_over_to_both_children() {
+    let cluster = configure_parent().start().unwrap();
+    let run = |line: &str| run_line(&cluster, cluster.directory(), line);
+    let (holders, others) = cluster.replicas().split_at(2);
+    run("add zoe text --id deleted").expect_success();
+    cluster.wait_until_converged();
+    others.iter().for_each(ReplicaProcess::kill);
+    let url = format!("--url {}", holders[0].url);
+    for line in ["add ada text --id lower", "add zoe secret --id upper", "delete zoe deleted"] {
+        run(&format!("{line} {url}")).expect_success();
+    }
+    holders.iter().for_each(ReplicaProcess::kill);
+    let [data, snapshot] = ["data", "snapshot"].map(|name| holders[0].directory.join(name));
+    fs::rename(&data, &snapshot).unwrap();
+    holders[1].wipe_data();
+    cluster.start_replicas().unwrap();
+    run_split(&cluster, "shard split s --at m --wait").expect_success();
+    run("backup create current").expect_success();
+
+    holders[0].kill();
+    holders[0].wipe_data();
+    fs::rename(&snapshot, &data).unwrap();
+    holders[0].start();
+    wait_until("the refusal", || holders[0].read_output().contains("older than a split"));
+    run(&format!("backup create old --allow-stale {url}")).expect_success();
+    for replica in holders {
+        replica.kill();
+        replica.wipe_data();
+    }
+    let restore = |replica: &ReplicaProcess, old_path: &str| {
+        let config = replica.directory.join("replica.toml");
+        run(&format!(
+            "restore replica current --config {} --hand-over {old_path}",
+            config.display()
+        ))
+    };
+    restore(&holders[0], "current/s1.backup").expect_failure(1, "no writes for shard s0");
+    for replica in holders {
+        restore(replica, "old").expect_success();
+        replica.start();
+    }
+    for (restored, other) in holders.iter().zip(others) {
+        restored.wait_until_ready();
+        assert_converged(&[restored, other], 1);
+    }
+    assert_eq!(list_ids(&cluster, cluster.directory()), ["lower", "upper"]);
+    assert_eq!(count_secrets(&holders[0]), 0);
+    run("audit --cluster").expect_success();
+}

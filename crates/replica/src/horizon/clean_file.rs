@@ -25,8 +25,7 @@ pub(crate) fn restore_clean_state(
     let state =
         read_clean_state(volume, !snapshot.watermark.is_empty() || has_salvage_files(volume)?)?;
     // Old snapshots of several disks could otherwise serve each other, and lose those writes.
-    let may_be_obsolete =
-        state.get_time() > Timestamp(0) && downtime >= Some(settings.tombstone_retention);
+    let may_be_obsolete = state.clean.is_some() && downtime >= Some(settings.tombstone_retention);
     if may_be_obsolete {
         tracing::warn!(
             "the disk was unused for the tombstone retention, so it needs a ready peer or all members"

@@ -127,14 +127,15 @@ impl fmt::Display for Readiness {
             Self::MissedSplit => {
                 "has a disk that is older than a split of its shard, with entries that no member has \
                  confirmed; if that lasts, save it with `recallstore backup create --allow-stale`, \
-                 and then start it with an empty data directory"
+                 and pass that file to `recallstore restore replica --hand-over` in both children"
             }
             Self::Obsolete { unreplicated_entry_count: 0 } => OBSOLETE_MESSAGE,
             Self::Obsolete { unreplicated_entry_count: entry_count } => {
                 return write!(
                     formatter,
                     "{OBSOLETE_MESSAGE}; the members lack {entry_count} of its log entries, so first \
-                     save those with `recallstore backup create --allow-stale`"
+                     save those with `recallstore backup create --allow-stale`, for \
+                     `recallstore restore replica --hand-over`"
                 );
             }
             Self::Removed { unreplicated_entry_count: 0 } => "was removed from the cluster",

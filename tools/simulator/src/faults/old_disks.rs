@@ -32,10 +32,9 @@ impl Simulation {
         let Some(mut image) = self.rng.choice(&self.nodes[node].archived_images).cloned() else {
             return;
         };
-        // The manual forbids a snapshot from before a split, or from before the first checkpoint.
+        // The writes on a snapshot from before a split need a hand-over, which is not simulated.
         if self.rng.draw_percent(30)
             || self.observations.splits.has_record_after(&image.held_at_copy)
-            || image.get_clean_time().0 == 0
         {
             image.mark_log_copied();
         }

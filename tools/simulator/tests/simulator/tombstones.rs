@@ -11,7 +11,9 @@ use recallstore_replica::{Directory, ExecutionMode, Readiness, Settings, Trace, 
 use recallstore_simulator::{Crash, Image, Parameters, Simulation, get_count};
 
 use crate::compaction::delete_memory;
-use crate::{UNTIL_HEALED, build_text_update, execute_operation, put_memories, send_attempt};
+use crate::{
+    SECOND, UNTIL_HEALED, build_text_update, execute_operation, put_memories, send_attempt,
+};
 
 const RETENTION: Duration = Duration::from_secs(4);
 
@@ -21,6 +23,12 @@ fn start_with_horizon(region_sizes: &[usize]) -> Simulation {
 }
 
 fn start_with_retention(region_sizes: &[usize], retention: Duration) -> Simulation {
+    let mut cluster = start_without_checkpoint(region_sizes, retention);
+    cluster.run_for(3 * retention);
+    cluster
+}
+
+fn start_without_checkpoint(region_sizes: &[usize], retention: Duration) -> Simulation {
     let mut parameters = Parameters::for_script(region_sizes);
     parameters.settings = Settings {
         history_retention: Duration::from_secs(1),
@@ -32,7 +40,6 @@ fn start_with_retention(region_sizes: &[usize], retention: Duration) -> Simulati
     let mut cluster = Simulation::new(parameters);
     cluster.wait_for_convergence();
     cluster.put_memory(0, "drink", "tea").unwrap();
-    cluster.run_for(3 * retention);
     cluster
 }
 
@@ -217,7 +224,18 @@ fn an_obsolete_disk_is_refused_and_reports_the_entries_that_only_it_holds() {
 
 #[test]
 fn a_majority_of_obsolete_disks_does_not_serve_without_the_other_members() {
-    let mut cluster = start_with_horizon(&[3, 2]);
+    check_obsolete_majority(start_with_horizon(&[3, 2]));
+}
+
+#[test]
+fn a_majority_of_disks_from_before_the_first_checkpoint_does_not_serve_either() {
+    let mut cluster = start_without_checkpoint(&[3, 2], 5 * RETENTION);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(get_count("logging a checkpoint"), 0);
+    check_obsolete_majority(cluster);
+}
+
+fn check_obsolete_majority(mut cluster: Simulation) {
     let snapshots = [0, 1].map(|node| cluster.copy_disk(node));
     delete_memory(&mut cluster, 0, "drink");
     cluster.check_tombstones_are_dropped();
