@@ -1,4 +1,4 @@
-//! The components that the parts of the repair are built from.
+//! The components that the background jobs are built from.
 
 use std::sync::Arc;
 
@@ -15,17 +15,17 @@ use crate::write::bulk_catch_up::BulkCatchUp;
 use crate::{Clocks, Host, ReplicaConfig};
 
 /// Only constructors receive it. Each keeps the components that its type needs, and no others.
-pub(crate) struct Components {
-    pub config: ReplicaConfig,
-    pub host: Arc<dyn Host>,
-    pub volume: Volume,
-    pub store: Arc<Store>,
-    pub core: Arc<SharedCore>,
-    pub clocks: Arc<Clocks>,
-    pub readiness: Arc<ReadinessGate>,
-    pub faults: Arc<FaultReporter>,
-    pub intake: Arc<SpanIntake>,
-    pub bulk_catch_up: Arc<BulkCatchUp>,
-    pub compactor: Arc<Compactor>,
-    pub splitter: Arc<Splitter>,
+pub(crate) struct Components<'a> {
+    pub config: &'a ReplicaConfig,
+    pub host: &'a Arc<dyn Host>,
+    pub volume: &'a Volume,
+    pub store: &'a Arc<Store>,
+    pub core: &'a Arc<SharedCore>,
+    pub clocks: &'a Arc<Clocks>,
+    pub readiness: &'a Arc<ReadinessGate>,
+    pub faults: &'a Arc<FaultReporter>,
+    pub intake: &'a Arc<SpanIntake>,
+    pub bulk_catch_up: &'a Arc<BulkCatchUp>,
+    pub compactor: &'a Arc<Compactor>,
+    pub splitter: &'a Arc<Splitter>,
 }

@@ -88,7 +88,7 @@ pub struct ExpiryStatus {
 
 impl ExpirySweeper {
     pub fn new(components: &Components) -> Self {
-        let Components { config, host, store, core, clocks, .. } = components;
+        let Components { config, host, store, core, clocks, .. } = *components;
         Self {
             config: config.clone(),
             host: host.clone(),

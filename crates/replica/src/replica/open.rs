@@ -28,6 +28,7 @@ use crate::store::Store;
 use crate::store::disk_space::DiskSpace;
 use crate::store::parent_search::ParentSearch;
 use crate::store::recovery::recover_snapshot;
+use crate::store::snapshot::Snapshot;
 use crate::time::TimeRecorder;
 use crate::write::bulk_catch_up::BulkCatchUp;
 use crate::write::{CommitLog, Committer};
@@ -73,20 +74,7 @@ impl Replica {
         let downtime =
             clock_reading.map(|reading| host.get_wall_time().duration_since(reading.wall_time));
         restore_clean_state(&volume, &mut replicator, &snapshot, downtime, settings)?;
-        let is_copied = volume.is_log_copied()?;
-        match volume.record_log_identity() {
-            // The next start recognizes a copy again.
-            Err(StorageError::DiskFull) => {}
-            result => result?,
-        }
-        let has_log_marker = volume.has_log_marker(LogMarker::Bootstrapping)?;
-        if has_log_marker || is_copied {
-            replicator.resume_bootstrapping();
-        }
-        let has_resyncing_marker = volume.has_log_marker(LogMarker::Resyncing)?;
-        if has_resyncing_marker || replicator.is_bootstrapping() {
-            replicator.start_resync();
-        }
+        let log_markers = restore_log_markers(&volume, &mut replicator)?;
         let membership = MembershipState::open(&config, &volume, &mut replicator)?;
         let store = Arc::new(Store::new(snapshot.clone()));
         let splitter =
@@ -101,14 +89,7 @@ impl Replica {
             next_maintenance_at: now,
             scheduled_tick_at: Duration::ZERO,
         };
-        let end = snapshot.log.end();
-        let mut writer =
-            LogWriter::new(volume.clone(), end, origin.incarnation, settings.segment_bytes);
-        let mut unflushed = VersionVector::default();
-        for memtable in &snapshot.layout.row_memtables {
-            unflushed.extend(memtable.summary().iter_last_sequences());
-        }
-        writer.record_recovered_entries(&unflushed);
+        let writer = create_log_writer(&volume, &config, &snapshot);
         let bulk_catch_up = Arc::new(BulkCatchUp::new(settings, host.clone()));
         let corruption = Arc::new(Mutex::new(CorruptionRegistry::new(pending_repair_count)));
         let lsm = Arc::new(LsmScheduler::new(
@@ -136,57 +117,36 @@ impl Replica {
             version_clock.clone(),
             now,
         ));
+        let clocks = Arc::new(Clocks::new(host.clone(), store.clone(), version_clock));
+        let readiness =
+            Arc::new(ReadinessGate::new(origin.replica, host.clone(), store.clone(), core.clone()));
+        let faults =
+            Arc::new(FaultReporter::new(corruption, host.clone(), core.clone(), lsm.clone()));
+        let intake =
+            Arc::new(SpanIntake::new(config.dimension, host.clone(), store.clone(), core.clone()));
+        let compactor = Arc::new(compactor);
+        let splitter = Arc::new(splitter);
         let components = Components {
-            clocks: Arc::new(Clocks::new(host.clone(), store.clone(), version_clock)),
-            readiness: Arc::new(ReadinessGate::new(
-                origin.replica,
-                host.clone(),
-                store.clone(),
-                core.clone(),
-            )),
-            faults: Arc::new(FaultReporter::new(
-                corruption,
-                host.clone(),
-                core.clone(),
-                lsm.clone(),
-            )),
-            intake: Arc::new(SpanIntake::new(
-                config.dimension,
-                host.clone(),
-                store.clone(),
-                core.clone(),
-            )),
-            compactor: Arc::new(compactor),
-            splitter: Arc::new(splitter),
-            config,
-            host,
-            volume,
-            store,
-            core,
-            bulk_catch_up,
+            config: &config,
+            host: &host,
+            volume: &volume,
+            store: &store,
+            core: &core,
+            clocks: &clocks,
+            readiness: &readiness,
+            faults: &faults,
+            intake: &intake,
+            bulk_catch_up: &bulk_catch_up,
+            compactor: &compactor,
+            splitter: &splitter,
         };
         let sweeper = ExpirySweeper::new(&components);
         let repairer = Repairer::new(&components, stored_repairs, now);
-        let Components {
-            config,
-            host,
-            volume,
-            store,
-            core,
-            clocks,
-            readiness,
-            faults,
-            intake,
-            bulk_catch_up,
-            compactor,
-            splitter,
-        } = components;
-        let settings = &config.settings;
         let replica = Self {
             conflicts: ConflictTracker::new(&snapshot, &volume, settings.conflict_index_capacity),
             checkpointer: Checkpointer::open(config.clone(), volume.clone(), store.clone())?,
             time_recorder: Mutex::new(time_recorder),
-            log: CommitLog::new(volume.clone(), writer, [has_log_marker, has_resyncing_marker]),
+            log: CommitLog::new(volume.clone(), writer, log_markers),
             anonymous_request_count: 0.into(),
             memory: MemoryAccounting::new(
                 lsm.clone(),
@@ -216,4 +176,37 @@ impl Replica {
         });
         Ok(replica)
     }
+}
+
+/// Makes `replicator` continue an unfinished bootstrap or resync, or begin one for a copied log.
+/// Returns whether the log has the marker of each.
+fn restore_log_markers(volume: &Volume, replicator: &mut Replicator) -> StorageResult<[bool; 2]> {
+    let is_copied = volume.is_log_copied()?;
+    match volume.record_log_identity() {
+        // The next start recognizes a copy again.
+        Err(StorageError::DiskFull) => {}
+        result => result?,
+    }
+    let has_log_marker = volume.has_log_marker(LogMarker::Bootstrapping)?;
+    if has_log_marker || is_copied {
+        replicator.resume_bootstrapping();
+    }
+    let has_resyncing_marker = volume.has_log_marker(LogMarker::Resyncing)?;
+    if has_resyncing_marker || replicator.is_bootstrapping() {
+        replicator.start_resync();
+    }
+    Ok([has_log_marker, has_resyncing_marker])
+}
+
+fn create_log_writer(volume: &Volume, config: &ReplicaConfig, snapshot: &Snapshot) -> LogWriter {
+    let ReplicaConfig { origin, settings, .. } = config;
+    let end = snapshot.log.end();
+    let mut writer =
+        LogWriter::new(volume.clone(), end, origin.incarnation, settings.segment_bytes);
+    let mut unflushed = VersionVector::default();
+    for memtable in &snapshot.layout.row_memtables {
+        unflushed.extend(memtable.summary().iter_last_sequences());
+    }
+    writer.record_recovered_entries(&unflushed);
+    writer
 }

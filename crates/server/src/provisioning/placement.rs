@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use recallstore_api::{is_loopback_host, strip_brackets};
 use recallstore_model::{Member, ReplicaName, Shard, ShardMap, ShardRecord};
 
-use crate::config::check_member_count;
+use crate::member_checks::check_member_count;
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::added_members::read_configured_members;
 use super::replace_file;
-use crate::config::{ServerConfig, check_addresses, read_file};
+use crate::config::{ServerConfig, read_file};
+use crate::member_checks::check_addresses;
 
 const HEADING: &str = "# The replica updates this file. If you edit it, delete the checksum.\n";
 

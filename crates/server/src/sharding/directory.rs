@@ -10,7 +10,7 @@ use recallstore_replica::Replica;
 use tokio::sync::Notify;
 
 use crate::ServerConfig;
-use crate::config::check_addresses;
+use crate::member_checks::check_addresses;
 use crate::provisioning::shard_map_file::write_shard_map;
 
 /// One version of the map, which always has this replica's shard.

@@ -7,7 +7,7 @@ use rcgen::{
 };
 use recallstore_model::Member;
 
-use crate::config::parse_member_url;
+use crate::member_checks::parse_member_url;
 
 /// A load balancer verifies all of its replicas against one name. No member can have this one.
 const SHARED_DNS_NAME: &str = "replica.recallstore.internal";

@@ -16,7 +16,7 @@ use self::subrequests::Subrequests;
 use super::ApiResult;
 use super::authorization::Access;
 use super::forwarding::RoutedRequest;
-use super::handlers::read::build_scope;
+use super::handlers::read_request::build_scope;
 use super::handlers::shards::render_wrong_shard;
 use super::response::Response;
 use super::route::{Parameters, ReadRoute};
