@@ -17,7 +17,9 @@ from schemathesis.openapi.checks import RejectedPositiveData, UseAfterFree
 INEXPRESSIBLE_REFUSALS = {
     r"cursor .*is not (a|the) next_cursor": "A cursor has a checksum.",
     r"If-Match failed": "It depends on the stored version.",
-    r"a PATCH of more than metadata_patch needs": "The body decides whether a header is required.",
+    r"a PATCH of more than metadata_patch and expires_at needs": (
+        "The body decides whether a header is required."
+    ),
     r"searchable memories have|has a client embedding": "It depends on the stored embeddings.",
     r"embedding is all zero|must be a finite f32": "It depends on the bits of the f32 values.",
     r"filter has no condition": "It depends on all levels of a recursive schema.",
