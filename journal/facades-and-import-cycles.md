@@ -7,7 +7,7 @@ The files were small, but two types were not. Any function of the repair could r
 | At c88518b9 | Before | After |
 |---|---:|---:|
 | Files with an `impl` of `Replica`, with those of traits | 23 | 4 |
-| Files with an `impl` of `Api` | 15 | 1 |
+| Files with an `impl` of `Api` | 15 | 2 |
 | Files in the largest import cycle of `replica` | 99 | 3 |
 | The same in `server`, `client`, `storage` and `index` | 44, 19, 19, 18 | at most 3 |
 | The same in `model`, `cli`, `vector` and `api` | 8, 7, 7, 4 | at most 3 |
@@ -66,13 +66,13 @@ The machine was loaded, so the threads of the fastest run probably did not overl
 
 Most cycles had one cause: a `mod.rs` or a central file defined a small type or constant, and also imported the files that use it. Moving that item to a file of its own broke them. Three needed more:
 
-- An index view points back to its item of the cache. It now does so through the trait `ViewOwner`, at the cost of one indirect call for each batch of entries.
+- An index view points back to its item of the cache. It now does so through the trait `ViewOwner`, at the cost of one indirect call for each batch of entries, which was not measured.
 - `Client` created sessions and handles, which hold a `Client`. Those methods moved to the modules of the types that they create.
-- The simulated world owns the state of the checkers and the clients, whose functions take the world. Each such module has a `state.rs` now.
+- The simulated world owns the state of the checkers and the clients, whose functions take the world. Each such module has a `state.rs` now, and 60 seeds of four families kept their fingerprints.
 
 `python -m tools.structure` enforces both limits in the lint stage, in about a second. It reads `use` declarations and inline paths with regular expressions, follows re-exports, and ignores unit tests.
 It does not see a call of a method, so it cannot tell that an `impl` block in another file is a dependency. The limit on the facades' `impl` blocks covers the worst case of that.
-I did not try `cargo-modules`, whose check refuses every cycle and has no limit on its size.
+`cargo-cycles` has had two releases, and documents no limit on the size of a cycle. I did not try it, or `cargo-modules`.
 
 ## Tests and duplicates
 
@@ -80,3 +80,6 @@ I did not try `cargo-modules`, whose check refuses every cycle and has no limit 
 one shard with a recorded history, several shards with proxies, and the product's own `cluster up`.
 
 A search for six or more repeated lines found 224 pairs in 1,337 files. Of those, 169 are boilerplate of the same shape, and nearly all others are attributes of fields, import lists, signatures, or the setup of two neighbouring tests.
+The repeated logic that went was of other shapes: the two lists of routes, three builders of a write to the system assistant, and the Python harnesses' search for the binary, routing through proxies and HTTP session.
+
+Moving code outdated 14 planted bugs. One patch that was refreshed by matching its text applied, but named a variable of its old function, and a dry run does not compile. So each refreshed patch was run, and each was caught.
