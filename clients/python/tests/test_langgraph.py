@@ -187,7 +187,7 @@ def test_read_key_ignores_the_orphans_that_it_cannot_delete(
         (SearchOp((), {"a": [{"b": 1}]}), NotImplementedError, "inside an array"),
         (SearchOp((), limit=10_001, query="text"), ValueError, "at most 10000"),
         (SearchOp((), offset=-1), ValueError, "negative"),
-        (PutOp(("a",), "k", {}, ttl=5), NotImplementedError, "ttl is 5"),
+        (PutOp(("a",), "k", {}, ttl=-5), ValueError, "ttl is -5"),
         (PutOp(("a.b",), "k", {}), InvalidNamespaceError, "periods"),
         (PutOp(("a",), "k", {str(key): 1 for key in range(2000)}), ValueError, "2000 fields"),
     ],

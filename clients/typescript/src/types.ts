@@ -55,6 +55,8 @@ export type Content = Optional<{
   embedding: Embedding | null;
   createdAt: Date | string;
   updatedAt: Date | string;
+  /** From this time on, reads omit the memory. In an update, `null` clears it. */
+  expiresAt: Date | string | null;
 }>;
 
 /** `ifMatch` is an ETag, or `*` for any existing version. */
@@ -113,6 +115,7 @@ export interface Memory extends EntryId, Result {
   /** RFC 3339. It is a string because a `Date` would drop the microseconds. */
   createdAt: string;
   updatedAt: string;
+  expiresAt?: string;
   vectorId: string;
   etag: string;
   /** Present only with `includeEmbedding`. */
@@ -133,6 +136,9 @@ export interface SearchResponse extends Result {
   /** The number of memories whose kind of embedding is not comparable with the query. */
   skippedCount: number;
   replica: string;
+  /** The results omit the memories that had expired at this time. */
+  readAt: string;
+  shardReadAt?: Record<string, string>;
   /** It is empty if several shards answered. */
   watermark: Record<string, number>;
   shardWatermarks?: Record<string, Record<string, number>>;
@@ -174,6 +180,8 @@ export interface Entry extends EntryId {
   metadata?: JsonObject;
   lostTo?: EntryId;
   merged?: boolean;
+  /** In a delete: the expiry that caused it. */
+  expiresAt?: string;
 }
 
 export type ConflictingWrite = Pick<Entry, "origin" | "sequence" | "op" | "timestamp">;
@@ -183,7 +191,7 @@ export interface Conflict extends Result {
   id: string;
   lost: ConflictingWrite;
   winner: ConflictingWrite;
-  fields: ("text" | "embedding" | "metadata" | "created_at")[];
+  fields: ("text" | "embedding" | "metadata" | "created_at" | "expires_at")[];
   metadataKeys: (string | null)[];
 }
 
@@ -193,6 +201,7 @@ export interface FieldSources {
   embedding: EntryId;
   metadata: EntryId;
   metadataKeys?: Record<string, EntryId>;
+  expiresAt?: EntryId;
 }
 
 export interface Trace extends Result {
@@ -203,4 +212,6 @@ export interface Trace extends Result {
   fields?: FieldSources | null;
   conflicts?: Conflict[];
   stored?: Entry;
+  /** Present if the memory has expired and is not deleted yet. */
+  expiredAt?: string;
 }

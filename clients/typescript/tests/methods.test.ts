@@ -248,3 +248,17 @@ test("a result has the id of its request", async () => {
   const { requestId } = await createClient({ fetch }).putMemory(generateName(), "a", "tea");
   assert.equal(requestId, new Headers(exchanges.at(-1)?.init.headers).get("X-Request-Id"));
 });
+
+test("an update keeps, clears or shortens the expiry", async () => {
+  const [client, assistant] = [createBalancedClient(), generateName()];
+  const expiresAt = "2100-01-01T00:00:00Z";
+  await client.putMemory(assistant, "drink", "tea", { expiresAt: new Date(expiresAt) });
+  await client.updateMemory(assistant, "drink", { text: "green tea" });
+  const { results, readAt } = await client.searchMemories(assistant, "tea");
+  assert.equal(results[0]?.expiresAt, expiresAt);
+  await client.updateMemory(assistant, "drink", { expiresAt: null });
+  assert.equal((await client.getMemory(assistant, "drink"))?.expiresAt, undefined);
+  await client.updateMemory(assistant, "drink", { expiresAt: new Date(Date.parse(readAt) - 1000) });
+  assert.equal(await client.getMemory(assistant, "drink"), null);
+  await catchError(client.updateMemory(assistant, "drink", { expiresAt }), PreconditionFailedError);
+});

@@ -5,11 +5,14 @@ import { buildTraceTarget, sendRequest } from "./api.js";
 import { createBadge, createField, createHtml, createPlaceholder } from "./dom.js";
 import { formatCount, formatDateTime, formatList } from "./format.js";
 
-/** @param {{text?: string, metadata?: object}} content */
-export function createContent({ text = "", metadata = {} }) {
+/** @param {{text?: string, metadata?: object, expires_at?: string}} content */
+export function createContent({ text = "", metadata = {}, expires_at }) {
   const nodes = [createHtml("span", { class: "memory-text user-text" }, text)];
   if (Object.keys(metadata).length > 0) {
     nodes.push(createHtml("code", { class: "metadata user-text" }, JSON.stringify(metadata)));
+  }
+  if (expires_at) {
+    nodes.push(createHtml("span", { class: "muted" }, `Expires ${formatDateTime(expires_at)}`));
   }
   return nodes;
 }
@@ -46,6 +49,10 @@ export async function loadTrace(assistant, id, signal) {
     summary.append(
       createField("Unconfirmed", ...unconfirmed.map(({ name }) => createBadge("warning", name))),
     );
+  }
+  if (trace.expired_at) {
+    const time = formatDateTime(trace.expired_at);
+    summary.append(createField("Expired", time, createBadge("warning", "Not deleted yet")));
   }
   const entries = [trace.stored ?? trace.current, ...trace.history];
   const nodes = [
@@ -106,6 +113,9 @@ function createVersion(entry, trace) {
       {},
       createField("Origin", createHtml("code", {}, entry.origin)),
       createField("Sequence", formatCount(entry.sequence)),
+      ...(entry.op === "delete" && entry.expires_at
+        ? [createField("Expired", formatDateTime(entry.expires_at))]
+        : []),
       ...(suppliedFields.length > 0 ? [createField("Supplies", suppliedFields.join(", "))] : []),
       ...trace.conflicts
         .filter(({ lost }) => lost.origin === entry.origin && lost.sequence === entry.sequence)

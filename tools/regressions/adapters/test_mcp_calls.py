@@ -129,3 +129,19 @@ async def test_half_a_surrogate_pair_gets_an_error(tmp_path):
         result = await host.call_tool("add_memory", text="cut \ud83d")
         assert result["isError"]
         assert "the argument text is invalid" in result["content"][0]["text"]
+
+
+async def test_the_tools_set_and_clear_an_expiry(tmp_path):
+    async with (
+        run_cluster(tmp_path, replicas_per_region=2) as cluster,
+        start_mcp_server(cluster) as host,
+    ):
+        replica, client, time = cluster.replicas[0], ApiClient(cluster), "2100-01-01T00:00:00Z"
+        await host.call_tool("add_memory", text="green tea", expires_at=time)
+        assert time in json.dumps(await host.call_tool("search_memories", query="tea"))
+        (memory_id,) = await client.list_ids(replica)
+        refusal = await host.call_tool("update_memory", id=memory_id, expires_at="tomorrow")
+        assert refusal["isError"]
+        assert "expires_at" in json.dumps(refusal)
+        await host.call_tool("update_memory", id=memory_id, expires_at="never")
+        assert "expires_at" not in await client.get_memory(replica, memory_id)

@@ -51,6 +51,8 @@ class Content:
     """`None` stores no embedding."""
     created_at: datetime | None = None
     updated_at: datetime | None = None
+    expires_at: datetime | UnsetType | None = UNSET
+    """From this time on, reads omit the memory. In an update, `None` clears it."""
 
 
 @dataclass(frozen=True)
@@ -101,6 +103,10 @@ def encode_fields(operation: BatchOperation) -> dict[str, Any]:
             del fields["embedding"]
         else:
             fields["embedding"] = None if embedding is None else encode_embedding(embedding)
+        if operation.expires_at is UNSET:
+            del fields["expires_at"]
+        elif isinstance(operation, Update):
+            fields["expires_at"] = operation.expires_at
     return fields
 
 

@@ -38,6 +38,7 @@ class Memory(Result, frozen=True, kw_only=True):
     etag: str
     embedding: list[float] | None = None
     """Set only with `include_embedding=True`."""
+    expires_at: datetime | None = None
 
 
 class ScoredMemory(Memory, frozen=True, kw_only=True):
@@ -61,6 +62,8 @@ class SearchResponse(Result, frozen=True):
     unreached_replicas: list[str] = field(default_factory=list)
     shard_watermarks: dict[str, dict[str, int]] = field(default_factory=dict)
     """The watermark of each shard, if several answered."""
+    read_at: datetime | None = None
+    """The results omit the memories that had expired at this time."""
 
 
 class BaseReceipt(Result, frozen=True, kw_only=True):
@@ -112,6 +115,8 @@ class Entry(Struct, frozen=True):
     """The concurrent write that overrode this one, or one of its fields."""
     merged: bool = False
     """Whether an erasure wrote this update, which stores a merged state and changes no field."""
+    expires_at: datetime | None = None
+    """In a delete: the expiry that caused it."""
 
 
 class FieldSources(Struct, frozen=True):
@@ -121,6 +126,7 @@ class FieldSources(Struct, frozen=True):
     embedding: EntryId
     metadata: EntryId
     metadata_keys: dict[str, EntryId] = field(default_factory=dict)
+    expires_at: EntryId | None = None
 
 
 class ConflictingWrite(EntryId, frozen=True):
@@ -134,7 +140,7 @@ class Conflict(Result, frozen=True):
     lost: ConflictingWrite
     winner: ConflictingWrite
     fields: list[str] = field(default_factory=list)
-    """The lost ones of "text", "embedding", "metadata" and "created_at"."""
+    """The lost ones of "text", "embedding", "metadata", "created_at" and "expires_at"."""
     metadata_keys: list[str | None] = field(default_factory=list)
     """The lost top-level keys, unless `fields` has "metadata". `None` for a removed key."""
 
@@ -149,6 +155,8 @@ class Trace(Result, frozen=True):
     conflicts: list[Conflict] = field(default_factory=list)
     stored: Entry | None = None
     """For an admin key: `current` with its own text and metadata, if a merge has changed those."""
+    expired_at: datetime | None = None
+    """Set if the memory has expired and is not deleted yet."""
 
 
 class ConflictPage(Struct):

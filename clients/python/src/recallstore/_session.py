@@ -98,6 +98,7 @@ class Session:
         embedding: Embedding | UnsetType | None = UNSET,
         created_at: datetime | None = None,
         updated_at: datetime | None = None,
+        expires_at: datetime | None = None,
         **options: Unpack[WriteOptions],
     ) -> Steps[Receipt]:
         """Stores a memory under a generated id.
@@ -111,6 +112,7 @@ class Session:
             embedding=embedding,
             created_at=created_at,
             updated_at=updated_at,
+            expires_at=expires_at,
         )
         request = build_request(b"POST", assistant, "/memories", encode_fields(operation))
         return self._send_write(request, Receipt, **options)
@@ -125,6 +127,7 @@ class Session:
         embedding: Embedding | UnsetType | None = UNSET,
         created_at: datetime | None = None,
         updated_at: datetime | None = None,
+        expires_at: datetime | None = None,
         if_match: str | None = None,
         **options: Unpack[WriteOptions],
     ) -> Steps[Receipt]:
@@ -136,6 +139,7 @@ class Session:
             embedding=embedding,
             created_at=created_at,
             updated_at=updated_at,
+            expires_at=expires_at,
         )
         if if_match is None:
             return (yield from self._send_operation(assistant, operation, **options))
@@ -156,12 +160,14 @@ class Session:
         metadata: JsonObject | None = None,
         metadata_patch: JsonObject | None = None,
         embedding: Embedding | UnsetType | None = UNSET,
+        expires_at: datetime | UnsetType | None = UNSET,
         if_match: str | None = None,
         **options: Unpack[WriteOptions],
     ) -> Steps[Receipt]:
         """Replaces the given fields of an existing memory, if its ETag is `if_match`.
 
         `metadata_patch` sets only its own top-level keys, and removes those that are `None`.
+        `expires_at=None` makes the memory permanent.
         """
         # Unlike PATCH, a batch does not require an ETag.
         operation = Update(
@@ -170,6 +176,7 @@ class Session:
             metadata=metadata,
             metadata_patch=metadata_patch,
             embedding=embedding,
+            expires_at=expires_at,
             if_match=if_match,
         )
         (receipt,) = yield from self.write_batch(assistant, [operation], **options)

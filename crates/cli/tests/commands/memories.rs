@@ -73,6 +73,26 @@ fn update_keeps_the_other_fields_of_a_memory_with_any_name() {
 }
 
 #[test]
+fn expiry_is_set_kept_and_cleared() {
+    let cluster = build_pair().start().unwrap();
+    let run_on_memory = |command, options: &[&str]| {
+        let arguments = [command, "ada", "drink", "--replica", "r1-1"];
+        run_command(cluster.directory(), &[&arguments, options].concat())
+    };
+    let time = "2100-01-01T00:00:00Z";
+    let add = ["add", "ada", "tea", "--id", "drink", "--expires-at", time];
+    run_command(cluster.directory(), &add).expect_success();
+    run_on_memory("update", &["--text", "green tea"]).expect_success();
+    assert!(run_on_memory("get", &[]).expect_success().contains(time));
+    run_on_memory("update", &["--expires-at", "tomorrow"]).expect_failure(2, "--expires-at");
+    run_on_memory("update", &["--expires-at", "never"]).expect_success();
+    assert!(run_on_memory("get", &["--json"]).expect_json()["expires_at"].is_null());
+    run_on_memory("update", &["--expires-at", "2020-01-01T00:00:00Z"]).expect_success();
+    run_on_memory("get", &[]).expect_failure(1, "drink");
+    assert!(run_on_memory("trace", &[]).expect_success().contains("2020-01-01T00:00:00Z"));
+}
+
+#[test]
 fn delete_needs_an_explicit_selection() {
     let cluster = build_pair().with_dimension(2).start().unwrap();
     let run_pinned = |arguments: &[&str]| {

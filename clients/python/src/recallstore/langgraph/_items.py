@@ -16,6 +16,7 @@ from langgraph.store.base import PutOp
 from recallstore import BatchOperation, Delete, Embedding, Memory, Put
 from recallstore._inputs import encode_json
 from recallstore._limits import MAX_BATCH_OPERATIONS, MAX_METADATA_BYTES
+from recallstore.langgraph._expiry import TTL_KEY, build_vector_id, compute_expiry
 from recallstore.langgraph._filters import build_filter_metadata, compute_digest
 from recallstore.langgraph._value_types import decode_value, encode_types
 
@@ -81,6 +82,8 @@ def plan_write(
     }
     if types := encode_types(op.value):
         metadata["types"] = types
+    if op.ttl is not None:
+        metadata[TTL_KEY] = op.ttl
     if len(vectors) > 1:
         metadata["primary_id"] = primary_id
     if len(encode_json(metadata)) > MAX_METADATA_BYTES:
@@ -89,13 +92,15 @@ def plan_write(
             f"whose filter data exceeds {MAX_METADATA_BYTES} bytes"
         )
     created_at = next((memory.created_at for memory in stored if memory.id == primary_id), None)
+    expires_at = None if op.ttl is None else compute_expiry(op.ttl)
     for index in range(max(1, len(vectors))):
-        id = primary_id if index == 0 else f"{index}/{metadata['version']}"
+        id = primary_id if index == 0 else build_vector_id(index, metadata["version"])
         operations[id] = Put(
             id,
             text if index == 0 else "",
             metadata=metadata | {"vector_index": index},
             embedding=vectors[index] if vectors else None,
             created_at=created_at,
+            expires_at=expires_at,
         )
     return sorted(operations.values(), key=lambda operation: isinstance(operation, Delete))

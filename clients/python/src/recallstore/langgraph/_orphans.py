@@ -28,7 +28,8 @@ def delete_orphans(client: Client, scope: Scope, versions: list[str] | None = No
     deleted_count = 0
     while page := list(itertools.islice(vectors, BATCH_SIZE)):
         by_assistant = defaultdict(list)
-        for vector in page:
+        # A primary that has expired here may have been extended elsewhere, with its vectors.
+        for vector in (each for each in page if each.expires_at is None):
             by_assistant[vector.assistant].append(vector)
         for assistant, candidates in by_assistant.items():
             if orphans := select_orphans(client, assistant, candidates):

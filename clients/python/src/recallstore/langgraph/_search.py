@@ -2,20 +2,16 @@
 
 import itertools
 from dataclasses import dataclass
+from typing import NamedTuple
 
-from langgraph.store.base import SearchItem, SearchOp
+from langgraph.store.base import SearchOp
 
 from recallstore import Client, Embedding, Memory, Prefix, ScoredMemory
 from recallstore._adapter_reads import create_update_reader, list_newest_memories
 from recallstore._inputs import JsonObject
 from recallstore._limits import MAX_FILTER_VALUES, MAX_K
 from recallstore.langgraph._filters import translate_filter
-from recallstore.langgraph._items import (
-    IS_PRIMARY,
-    build_primary_id,
-    parse_item_fields,
-    parse_namespace,
-)
+from recallstore.langgraph._items import IS_PRIMARY
 from recallstore.langgraph._orphans import list_primaries, try_delete_orphans
 
 
@@ -27,13 +23,16 @@ class Query:
     keywords: str | None
 
 
-def search_items(
-    client: Client, scope: Prefix, op: SearchOp, query: Query | None
-) -> list[SearchItem]:
+class Match(NamedTuple):
+    primary: Memory
+    score: float | None
+
+
+def search_items(client: Client, scope: Prefix, op: SearchOp, query: Query | None) -> list[Match]:
     """Items rank by their best memory. Those without a score follow, the latest update first."""
     conditions = translate_filter(op.filter)
     count = op.offset + op.limit
-    ranked: list[SearchItem] = []
+    ranked: list[Match] = []
     if query is not None:
         ranked = rank_items(client, scope, query, conditions, count)
     if len(ranked) == count:
@@ -44,20 +43,18 @@ def search_items(
     if query is not None and any(memory.metadata["vector_count"] for memory in unranked):
         ranked = rank_items(client, scope, query, conditions, count)
         unranked = select_unranked(memories, ranked)
-    items = (SearchItem(**parse_item_fields(memory)) for memory in unranked)
+    items = (Match(memory, None) for memory in unranked)
     return list(itertools.islice(itertools.chain(ranked, items), op.offset, count))
 
 
-def select_unranked(primaries: list[Memory], ranked: list[SearchItem]) -> list[Memory]:
-    ranked_ids = {(item.namespace, build_primary_id(item.key)) for item in ranked}
-    return [
-        each for each in primaries if (parse_namespace(each.assistant), each.id) not in ranked_ids
-    ]
+def select_unranked(primaries: list[Memory], ranked: list[Match]) -> list[Memory]:
+    ranked_ids = {(primary.assistant, primary.id) for primary, _ in ranked}
+    return [each for each in primaries if (each.assistant, each.id) not in ranked_ids]
 
 
 def rank_items(
     client: Client, scope: Prefix, query: Query, conditions: list[JsonObject], count: int
-) -> list[SearchItem]:
+) -> list[Match]:
     """Searches again, without the versions found so far, until it has `count` distinct items."""
     if count > MAX_FILTER_VALUES:
         raise ValueError(
@@ -93,7 +90,7 @@ def rank_items(
     ranked = sorted(
         items.values(), key=lambda item: (-item[0].score, item[0].assistant, item[0].id)
     )
-    return [SearchItem(**parse_item_fields(primary), score=hit.score) for hit, primary in ranked]
+    return [Match(primary, hit.score) for hit, primary in ranked]
 
 
 def fetch_primaries(client: Client, scope: Prefix, hits: dict[str, ScoredMemory]) -> list[Memory]:

@@ -16,7 +16,9 @@ from langgraph.store.base import (
     Op,
     PutOp,
     Result,
+    SearchItem,
     SearchOp,
+    TTLConfig,
     ensure_embeddings,
     get_text_at_path,
     tokenize_path,
@@ -30,6 +32,7 @@ from recallstore._cancellation import propagate_cancellation
 from recallstore._keywords import convert_to_keywords
 from recallstore._limits import MAX_BATCH_OPERATIONS, MAX_FILTER_VALUES
 from recallstore._partial_writes import report_partial_writes
+from recallstore.langgraph._expiry import check_ttl, try_refresh_items
 from recallstore.langgraph._filters import compute_digest
 from recallstore.langgraph._items import (
     IS_PRIMARY,
@@ -59,7 +62,10 @@ class RecallStore(BaseStore):
 
     `index` configures search by meaning, as it does for LangGraph's own stores. With `hybrid`,
     a query also ranks the items by the words of their values, or without `index` only by those.
+    `ttl` sets `default_ttl` and `refresh_on_read`. The replicas delete expired items themselves.
     """
+
+    supports_ttl = True
 
     def __init__(
         self,
@@ -68,9 +74,12 @@ class RecallStore(BaseStore):
         name: str = "langgraph",
         index: IndexConfig | None = None,
         hybrid: bool = False,
+        ttl: TTLConfig | None = None,
     ) -> None:
         if not name or "." in name:
             raise ValueError(f"name is {name!r}, but must be non-empty and without dots")
+        check_ttl((ttl or {}).get("default_ttl"))
+        self.ttl_config = ttl
         self._client = client
         self._name = name
         self._is_hybrid = hybrid
@@ -146,13 +155,18 @@ class RecallStore(BaseStore):
         if isinstance(op, GetOp):
             assistant = build_assistant(self._name, op.namespace)
             primary = self._client.get_memory(assistant, build_primary_id(op.key))
+            if primary and op.refresh_ttl:
+                try_refresh_items(self._client, [primary])
             return Item(**parse_item_fields(primary)) if primary else None
         if isinstance(op, SearchOp):
             scope = Prefix(build_assistant(self._name, op.namespace_prefix))
             embedding = query_vectors.get(op.query or "")
             keywords = convert_to_keywords(op.query) if self._is_hybrid else None
             query = None if embedding is None and keywords is None else Query(embedding, keywords)
-            return search_items(self._client, scope, op, query)
+            matches = search_items(self._client, scope, op, query)
+            if op.refresh_ttl:
+                try_refresh_items(self._client, (each.primary for each in matches))
+            return [SearchItem(**parse_item_fields(each), score=score) for each, score in matches]
         if isinstance(op, ListNamespacesOp):
             return self._list_namespaces(op)
         return None
@@ -209,8 +223,8 @@ def validate_operation(op: Op) -> None:
     if not isinstance(op, Op):
         raise TypeError(f"an operation has the unknown type {type(op).__name__}")
     validate_op_namespace(op)
-    if isinstance(op, PutOp) and op.ttl is not None:
-        raise NotImplementedError(f"ttl is {op.ttl}, but RecallStore does not expire items")
+    if isinstance(op, PutOp):
+        check_ttl(op.ttl)
     if isinstance(op, SearchOp | ListNamespacesOp) and min(op.offset, op.limit) < 0:
         raise ValueError(f"offset is {op.offset} and limit is {op.limit}; neither may be negative")
 

@@ -45,6 +45,8 @@ class RecallMem0Config(BaseModel):
     """Accepted as for other providers. The cluster fixes the dimension."""
     require_legacy_access: bool = True
     """Whether an erasure fails if the API key does not cover the entities of release 0.1.0."""
+    keep_expired: bool = False
+    """Whether a memory stays stored after its `expiration_date`, for mem0's `show_expired`."""
     parent_collection_name: str | None = None
     """Set in the copy from which mem0 creates the store of a collection's entities."""
 

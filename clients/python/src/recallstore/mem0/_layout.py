@@ -12,11 +12,13 @@ erasure which removes the memory can list them. They are written again after it,
 time, and an erasure deletes them at the time of its erase. So they survive if the memory does.
 """
 
+import contextlib
 import itertools
 import logging
 import zlib
 from collections import OrderedDict, defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from datetime import datetime, timedelta
 from typing import NamedTuple
 from urllib.parse import quote, unquote
 
@@ -24,6 +26,7 @@ from recallstore import (
     Client,
     Delete,
     Memory,
+    PreconditionFailedError,
     Prefix,
     Put,
     RecallstoreError,
@@ -45,6 +48,8 @@ ENTITY_COLLECTION_SUFFIX = "_entities"
 MAX_RECENT_RESULTS = 20_000
 LOCATOR_ASSISTANT_COUNT = 64
 """A shard split cannot divide one assistant. `recallstore export` has the same number and hash."""
+LOCATOR_EXPIRY_DELAY = timedelta(hours=1)
+"""A locator expires this long after its memory, because another shard's clocks decide that."""
 
 
 class PartitionErasure(NamedTuple):
@@ -96,9 +101,9 @@ def open_entity_layouts(
     return [Layout(client, prefix) for prefix in prefixes]
 
 
-def build_reference(id: str, text: str, partition: str) -> Put:
+def build_reference(id: str, text: str, partition: str, expires_at: datetime | None = None) -> Put:
     """Returns a record that names `partition` in its metadata too, because that is indexed."""
-    return Put(id, text, metadata={"partition": partition}, embedding=None)
+    return Put(id, text, metadata={"partition": partition}, embedding=None, expires_at=expires_at)
 
 
 def build_reference_filter(partition: str) -> JsonObject:
@@ -107,7 +112,13 @@ def build_reference_filter(partition: str) -> JsonObject:
 
 
 class Layout:
-    def __init__(self, client: Client, prefix: str) -> None:
+    def __init__(
+        self,
+        client: Client,
+        prefix: str,
+        compute_expiry: Callable[[JsonObject], datetime | None] = lambda payload: None,
+    ) -> None:
+        self._compute_expiry = compute_expiry
         self._client = client
         self._update_reader = create_update_reader(client)
         self._prefix = prefix
@@ -126,7 +137,10 @@ class Layout:
         for id, payload in payloads.items():
             name = self.get_partition(payload)
             locators = build_locator_assistant(self._prefix, id)
-            references[locators][id] = build_reference(id, name, name)
+            expires_at = self._compute_expiry(payload)
+            references[locators][id] = build_reference(
+                id, name, name, expires_at and expires_at + LOCATOR_EXPIRY_DELAY
+            )
             for scope in list_scopes(payload)[1:]:
                 references[self._partitions_prefix + scope][name] = build_reference(name, "", name)
         return {assistant: list(puts.values()) for assistant, puts in references.items()}
@@ -154,6 +168,12 @@ class Layout:
                     if self._client.get_memory(self.get_partition(payload), id)
                 }
             )
+
+    def clear_locator_expiry(self, id: str) -> None:
+        """Call before a memory's expiry changes. Concurrent dates could merge differently here."""
+        with contextlib.suppress(PreconditionFailedError):
+            assistant = build_locator_assistant(self._prefix, id)
+            write_operations(self._client, assistant, [Update(id, expires_at=None)])
 
     def delete_locator(self, id: str) -> None:
         """A locator without its memory is harmless, so a failure is only logged."""

@@ -6,11 +6,13 @@ import uuid
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
+from datetime import datetime
 from typing import Any, TypeVar
 
 from mem0.vector_stores.base import VectorStoreBase
 
 from recallstore import (
+    UNSET,
     Client,
     Delete,
     Embedding,
@@ -43,6 +45,7 @@ from recallstore.mem0._entity_links import (
     split_new_links,
     unlinked_id,
 )
+from recallstore.mem0._expiry import add_expiry, compute_expiry
 from recallstore.mem0._failed_inserts import record_insert, stored_ids
 from recallstore.mem0._filters import SCOPE_KEYS, check_scope_value, translate_filter
 from recallstore.mem0._layout import (
@@ -109,7 +112,9 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         embedding_model_dims: int | None = None,
         parent_collection_name: str | None = None,
         require_legacy_access: bool = True,
+        keep_expired: bool = False,
     ) -> None:
+        self._keep_expired = keep_expired
         self.embedding_model_dims = embedding_model_dims
         self._client = client
         self._parent_collection_name = parent_collection_name
@@ -146,7 +151,8 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
             # An add must not wait for reads from a region that is now cut off.
             check_scope(payload, self._find_memory(id, for_update=False))
             text, metadata = split_payload(payload)
-            operation = Put(id, text, metadata=metadata, embedding=vector)
+            expires_at = self._compute_expiry(payload)
+            operation = Put(id, text, metadata=metadata, embedding=vector, expires_at=expires_at)
             # mem0 repeats a failed insert, and a second put would undo a delete of the first.
             if id not in stored:
                 operations[layout.get_partition(payload)].append(operation)
@@ -250,6 +256,9 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
                 check_scope(payload, memory)
             try:
                 update = plan_update(memory, vector, payload, keys)
+                update = add_expiry(update, self._compute_expiry(payload or {}))
+                if memory.expires_at and update.expires_at not in (UNSET, memory.expires_at):
+                    self._open_layouts()[0].clear_locator_expiry(vector_id)
                 write_operations(self._client, memory.assistant, [update])
                 return
             except PreconditionFailedError:
@@ -375,6 +384,9 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
                 remaining.append(memory)
         return remaining
 
+    def _compute_expiry(self, payload: JsonObject) -> datetime | None:
+        return None if self._keep_expired else compute_expiry(payload)
+
     def _to_record(self, memory: Memory, score: float | None = None) -> Record:
         if self._get_entity_owner():
             memory = merge_link_keys(memory)
@@ -394,7 +406,8 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         """Returns the layouts that hold this store's records. The first takes new ones."""
         if not self._layouts:
             if (owner := self._get_entity_owner()) is None:
-                self._layouts = [Layout(self._client, build_prefix(self.collection_name))]
+                prefix = build_prefix(self.collection_name)
+                self._layouts = [Layout(self._client, prefix, self._compute_expiry)]
             else:
                 self._layouts = open_entity_layouts(
                     self._client, owner, require_legacy_access=False
