@@ -32,7 +32,9 @@ pub use counters::{Counters, get_count, set_verbose};
 pub use disk::{DiskFaults, Image};
 pub use faults::{Corruption, Fault, LastCopyFault};
 pub use membership::MemberRequest;
-pub use parameters::{FIRST_MEMBERSHIP_SEED, FIRST_SPLIT_SEED, FIRST_TOMBSTONE_SEED, Parameters};
+pub use parameters::{
+    FIRST_EXPIRY_SEED, FIRST_MEMBERSHIP_SEED, FIRST_SPLIT_SEED, FIRST_TOMBSTONE_SEED, Parameters,
+};
 pub use process::Crash;
 pub use run::{Report, run_seed};
 pub use simulation::Simulation;

@@ -33,6 +33,8 @@ use crate::{
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// A requested sweep counts as blocked after this long without progress.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+/// A requested sweep omits a memory whose expiry a member's clock needs longer than this to reach.
+const MAX_AWAITED_SKEW: Duration = Duration::from_secs(3);
 /// The most memories that one write deletes.
 const MAX_WRITE_MEMORY_COUNT: usize = 1000;
 
@@ -142,7 +144,8 @@ impl ExpirySweeper {
         };
         let (date, snapshot) = (self.clocks.get_date(), self.store.load_snapshot());
         // After the clock was set back, the sweep would wait for memories that have not expired.
-        state.sweep.take_if(|sweep| sweep.bound.date > date);
+        // A sweep that waits would also never serve a later request.
+        state.sweep.take_if(|sweep| sweep.bound.date > date || sweep.request_count < request_count);
         if state.sweep.is_none() && (now >= state.next_sweep_at || is_requested) {
             let bound = ExpiryBound { date, end: snapshot.log.end() };
             state.sweep = Some(Sweep::new(bound, request_count));
@@ -168,7 +171,7 @@ impl ExpirySweeper {
         if let Some(permit) = permit.filter(|_| !deletable.is_empty()) {
             self.submit_deletes(write_path, deletable, permit);
         } else if let Some(expires_at) = oldest_expiry {
-            self.core.update(|core, _| {
+            let has_slow_member = self.core.update(|core, _| {
                 let replicator = &mut core.replicator;
                 if self.is_first_ready_member(replicator) {
                     state.permit_request.start_request(
@@ -177,7 +180,14 @@ impl ExpirySweeper {
                         expires_at,
                     );
                 }
+                replicator.find_process_digest().is_some()
+                    && DateTime::from(replicator.find_earliest_wall_time() + MAX_AWAITED_SKEW)
+                        < expires_at
             });
+            // A purge must not wait for a wrong clock.
+            if has_slow_member {
+                self.report.lock().served_request_count = sweep.request_count;
+            }
         } else if is_finished {
             (state.swept, state.sweep) = (sweep.bound, None);
         } else {

@@ -15,7 +15,7 @@ use super::commit::{Change, Commit, ExecutionWindow};
 use crate::Simulation;
 use crate::clients::{Answer, WriteInput};
 use crate::model::fields::{
-    Fields, KEY_FIELDS, METADATA, PROTECTED_IMPORTS, TEXT, TEXT_ALONE, get_key_name,
+    EXPIRES_AT, Fields, KEY_FIELDS, METADATA, PROTECTED_IMPORTS, TEXT, TEXT_ALONE, get_key_name,
 };
 use crate::model::{Memory, Record};
 
@@ -52,6 +52,7 @@ pub fn check_field_writers(
         (FieldName::Embedding, TEXT),
         (FieldName::Metadata, METADATA),
     ];
+    fields.extend(memory.find_expiry().map(|_| (FieldName::ExpiresAt, EXPIRES_AT)));
     fields.extend(keys.map(|key| (FieldName::MetadataKey(get_key_name(key).to_owned()), key)));
     let has_names = actual.iter().map(|each| &each.0).eq(fields.iter().map(|each| &each.0));
     require!("C4", has_names, "the trace of {memory:?} has {actual:?}");
@@ -138,6 +139,7 @@ pub fn check_change(commit: &Commit<'_>, batch_index: usize, change: &Change) {
     if let (Some(base), Some(_), None | Some(EmbeddingInput::BuiltIn)) =
         (base, &changes.text, &changes.embedding)
         && has_client_embedding(&base.fields)
+        && !base.fields.is_expired(commit.window.max_date)
         && record.get_operation() != OperationKind::Add
         && !commit.may_precede(base.entry.as_entry().timestamp())
     {
@@ -168,7 +170,8 @@ pub fn check_failed_precondition(
                 .any(|state| state.source_ids == list_source_ids(&memory)),
         };
         let has_cause = window.watermarks.iter().any(|watermark| {
-            !simulation.model.find_live(&input.assistant, id, watermark).is_some_and(is_fulfilled)
+            let live = simulation.model.find_live(&input.assistant, id, watermark);
+            !live.filter(|memory| !memory.is_expired(window.max_date)).is_some_and(is_fulfilled)
         });
         require!("C4", has_cause, "{precondition:?} holds, but the update failed: {error}");
     }

@@ -29,7 +29,7 @@ pub fn measure_version_offset(simulation: &Simulation, node: usize) -> Option<i6
 }
 
 /// Returns the nanoseconds by which the replica's date is ahead of the true time.
-fn measure_date_error(simulation: &Simulation, node: usize) -> i64 {
+pub fn measure_date_error(simulation: &Simulation, node: usize) -> i64 {
     measure_offset(
         simulation,
         Timestamp(simulation.get_replica(node).clocks().get_date().0 as u64 * 1000),
@@ -89,6 +89,7 @@ pub fn check_clock(simulation: &mut Simulation, node: usize) {
     let clocks = &mut simulation.get_process_mut(node).clocks;
     clocks.version_offsets.record_value(now, offset);
     clocks.date_offsets.record_value(now, offset - date_error);
+    clocks.date_errors.record_value(now, date_error);
 }
 
 /// Returns the offsets at which the version clock of `node` may start now.

@@ -96,14 +96,16 @@ pub fn check_refusal(
     require!("T2", has_cause, "at the time {}, an attempt got: {error}", window.max_time);
 }
 
-/// An erase counts the live memories, except those that were created at or after its time.
+/// An erase counts the unexpired memories, except those that were created at or after its time.
 fn check_erased_count(commit: &Commit<'_>, Change { record, .. }: &Change) {
     let erase = record.entry.as_entry();
     let is_explained = commit.window.watermarks.iter().any(|watermark| {
         let live = commit.simulation.model.list_live(|name| name == erase.assistant(), watermark);
         let erased =
             live.iter().filter(|memory| memory.creation_source.creation < erase.timestamp());
-        erase.erased_count() == Some(erased.count() as u64)
+        let [min_count, max_count] = [commit.window.max_date, commit.window.min_date]
+            .map(|date| erased.clone().filter(|memory| !memory.is_expired(date)).count() as u64);
+        erase.erased_count().is_some_and(|count| (min_count..=max_count).contains(&count))
     });
     require!(
         "C6",

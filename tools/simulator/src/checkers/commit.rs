@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use recallstore_model::{Entries, Entry, OperationKind, Timestamp, Version, VersionVector};
+use recallstore_model::{
+    DateTime, Entries, Entry, OperationKind, Timestamp, Version, VersionVector,
+};
 use recallstore_replica::{MemoryChanges, WriteAction};
 
 use super::{c3_delete_wins, c6_clocks, w3_atomic_batches};
@@ -22,6 +24,9 @@ pub struct ExecutionWindow<'a> {
     pub max_time: Timestamp,
     /// See `ClockHistory::date_offsets`.
     pub date_offsets: Vec<i64>,
+    /// The bounds of the replica's date.
+    pub min_date: DateTime,
+    pub max_date: DateTime,
 }
 
 impl<'a> ExecutionWindow<'a> {
@@ -29,7 +34,15 @@ impl<'a> ExecutionWindow<'a> {
         let process = simulation.get_process(node);
         let offset = c6_clocks::measure_version_offset(simulation, node).unwrap_or_default();
         let first_offset = process.clocks.version_offsets.iter_since(arrived_at).next();
+        let error = c6_clocks::measure_date_error(simulation, node);
+        let errors = process.clocks.date_errors.iter_since(arrived_at).copied();
         Self {
+            min_date: (compute_wall_time(arrived_at, errors.clone().fold(error, Ord::min))
+                - STEP_TOLERANCE)
+                .into(),
+            max_date: (compute_wall_time(simulation.now, errors.fold(error, Ord::max))
+                + STEP_TOLERANCE)
+                .into(),
             watermarks: process.watermarks.iter_since(arrived_at).collect(),
             min_time: compute_wall_time(arrived_at, *first_offset.unwrap_or(&offset)),
             max_time: compute_wall_time(simulation.now, offset) + STEP_TOLERANCE,

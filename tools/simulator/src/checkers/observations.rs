@@ -16,6 +16,7 @@ use super::p1_splits::Splits;
 use super::provenance::Provenances;
 use super::s7_losses::Losses;
 use super::w5_backpressure::ExemptBytes;
+use super::x1_expiry::Expiries;
 
 #[derive(Default)]
 pub struct Observations {
@@ -32,6 +33,7 @@ pub struct Observations {
     pub losses: Losses,
     pub splits: Splits,
     pub(super) tombstones: Tombstones,
+    pub(super) expiries: Expiries,
     /// The processes that started with an empty or partly filled disk and have not been ready since.
     pub(super) empty_processes: BTreeSet<Incarnation>,
     pub(super) member_changes: Vec<(MemberChange, OwnedEntry)>,

@@ -122,7 +122,7 @@ pub fn check_filter_matches(
         return;
     };
     let mut matches = model.list_live(|name| name == write.input.assistant, &context.watermark);
-    matches.retain(|memory| condition.matches_memory(memory));
+    matches.retain(|memory| condition.matches_memory(memory) && !memory.is_expired(context.date));
     let deleted: Vec<&str> = response.receipts.iter().map(|receipt| &*receipt.id).collect();
     let is_later_write = |memory: &Memory<'_>| {
         write.key_timestamp.is_some_and(|timestamp| timestamp <= memory.creation_source.creation)

@@ -85,6 +85,12 @@ pub fn check_outcomes<'a>(
             (Some(memory), _) if !memory.is_live() => return Some(ImportOutcome::Deleted),
             (Some(memory), _) => memory.to_record(),
         };
+        // The date can have passed the expiry during the import.
+        let is_deleted = outcomes[index] == ImportOutcome::Deleted;
+        let date = if is_deleted { window.max_date } else { window.min_date };
+        if receipt.is_none() && stored.fields.is_expired(date) {
+            return Some(ImportOutcome::Deleted);
+        }
         let (entry, dimension) = (stored.entry.as_entry(), simulation.parameters.dimension);
         let imported = Record::for_replacement(entry, &input.clone().into(), dimension);
         let is_equal = stored.fields.has_same_content(&imported.fields);

@@ -9,6 +9,7 @@ use recallstore_replica::{
 
 use super::{Condition, Query, RetryStyle, WriteIndex, WriteInput};
 use crate::Simulation;
+use crate::host::compute_wall_time;
 use crate::model::Memory;
 use crate::model::fields::METADATA_KEYS;
 use crate::random::Draw;
@@ -184,9 +185,14 @@ impl Simulation {
 
     /// Selects some fields of `all`, or replaces its metadata by a patch.
     fn draw_changes(&mut self, all: MemoryChanges, needs_embedding: bool) -> MemoryChanges {
-        let all = MemoryChanges { expires_at: None, ..all };
+        let expires_at = self.draw_expiry();
+        if expires_at.is_some() && self.rng.draw_percent(60) {
+            return MemoryChanges { expires_at, ..MemoryChanges::default() };
+        }
+        let all = MemoryChanges { expires_at, ..all };
         let MemoryChanges { text, metadata, embedding, created_at, updated_at, .. } = all.clone();
-        let dates = MemoryChanges { created_at, updated_at, ..MemoryChanges::default() };
+        let dates =
+            MemoryChanges { created_at, updated_at, expires_at, ..MemoryChanges::default() };
         match self.rng.u32(..10) {
             0 if !needs_embedding => MemoryChanges { text, ..dates },
             0..2 => MemoryChanges { text, embedding, ..dates },
@@ -225,8 +231,25 @@ impl Simulation {
             embedding,
             created_at: self.rng.draw_percent(10).then(|| DateTime(self.rng.i64(0..1000))),
             updated_at: self.rng.draw_percent(20).then(|| DateTime(self.rng.i64(0..3))),
+            expires_at: self.draw_expiry().flatten(),
             ..MemoryInput::default()
         }
+    }
+
+    /// Most times are within a fault's duration. Without expiries, it draws no random number.
+    fn draw_expiry(&mut self) -> Option<Option<DateTime>> {
+        let percent = self.parameters.workload.expiry_percent;
+        if percent == 0 || !self.rng.draw_percent(percent) {
+            return None;
+        }
+        let delay_millis = match self.rng.u32(..12) {
+            0 => return Some(None),
+            1 => -1000,
+            2 => 1_000_000_000_000,
+            3..6 => self.rng.i64(0..500),
+            _ => self.rng.i64(500..5000),
+        };
+        Some(Some(DateTime(DateTime::from(compute_wall_time(self.now, 0)).0 + delay_millis * 1000)))
     }
 
     /// The state of some replica, which stands in for an earlier read by the client.

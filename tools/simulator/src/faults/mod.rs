@@ -40,6 +40,8 @@ impl Simulation {
 
     pub fn set_clock_offset(&mut self, node: usize, nanoseconds: i64) {
         self.nodes[node].clock_offset_nanoseconds = nanoseconds;
+        let max_offset = &mut self.nodes[node].max_clock_offset_nanoseconds;
+        *max_offset = nanoseconds.max(*max_offset);
         self.nodes[node].has_had_wrong_clock |= nanoseconds != 0;
         self.min_clock_offset_nanoseconds = self.min_clock_offset_nanoseconds.min(nanoseconds);
         self.max_clock_offset_nanoseconds = self.max_clock_offset_nanoseconds.max(nanoseconds);

@@ -15,15 +15,17 @@ pub const TEXT: usize = 0;
 pub const METADATA: usize = 1;
 pub const CREATED_AT: usize = 2;
 pub const UPDATED_AT: usize = 3;
+pub const EXPIRES_AT: usize = 4;
 /// The indexes of `METADATA_KEYS`.
-pub const KEY_FIELDS: Range<usize> = 4..IMPORT;
+pub const KEY_FIELDS: Range<usize> = 5..IMPORT;
 /// Has no value, but the rank of a replacing or protected import as a whole.
-pub const IMPORT: usize = 4 + METADATA_KEYS.len();
+pub const IMPORT: usize = 5 + METADATA_KEYS.len();
 pub const FIELD_COUNT: usize = IMPORT + 1;
 /// Selects the rank of the text without its embedding.
 pub const TEXT_ALONE: usize = FIELD_COUNT;
 /// The fields that a conflict can name. Among them, `TEXT` stands for the embedding.
-pub const REPORTED_FIELDS: [usize; 7] = [TEXT_ALONE, TEXT, METADATA, CREATED_AT, 4, 5, 6];
+pub const REPORTED_FIELDS: [usize; 8] =
+    [TEXT_ALONE, TEXT, METADATA, CREATED_AT, EXPIRES_AT, 5, 6, 7];
 
 /// Orders the updates of one generation. It is zero for the put or add that started it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,6 +52,7 @@ pub struct Values {
     metadata: String,
     created_at: DateTime,
     updated_at: DateTime,
+    expires_at: Option<DateTime>,
     /// Whether `created_at` is the default date of an import, or of an add with an opaque key.
     has_attempt_date: bool,
 }
@@ -84,6 +87,7 @@ impl Values {
             metadata: metadata.unwrap_or("{}").to_owned(),
             created_at: changes.created_at.unwrap_or(entry.created_at()),
             updated_at: changes.updated_at.unwrap_or(entry.updated_at()),
+            expires_at: changes.expires_at.flatten(),
             has_attempt_date: false,
         }
     }
@@ -172,6 +176,19 @@ impl Fields {
         self.0[UPDATED_AT].1.updated_at
     }
 
+    pub fn find_expiry(&self) -> Option<DateTime> {
+        self.0[EXPIRES_AT].1.expires_at
+    }
+
+    pub fn is_expired(&self, date: DateTime) -> bool {
+        self.find_expiry().is_some_and(|expires_at| expires_at <= date)
+    }
+
+    /// Returns the order of the latest update that has written any field.
+    pub fn find_latest_order(&self) -> UpdateOrder {
+        self.get_rank(UPDATED_AT).1.max(self.get_rank(EXPIRES_AT).1)
+    }
+
     pub fn find_metadata_value(&self, key: &str) -> Option<u32> {
         let field = KEY_FIELDS.into_iter().find(|field| get_key_name(*field) == key)?;
         self.find_present_member(field)?.split_once(':')?.1.parse().ok()
@@ -191,12 +208,13 @@ impl Fields {
         (0..FIELD_COUNT).all(|field| self.get_rank(field) == other.get_rank(field))
     }
 
-    /// Whether both states have the same text, embedding and metadata.
+    /// Whether both states have the same text, embedding, metadata and expiry.
     pub fn has_same_content(&self, other: &Self) -> bool {
         let [left, right] = [self, other].map(Self::get_text_values);
         (&left.text, left.embedding_kind, &left.embedding_bytes)
             == (&right.text, right.embedding_kind, &right.embedding_bytes)
             && self.iter_members().eq(other.iter_members())
+            && self.find_expiry() == other.find_expiry()
     }
 
     pub fn matches_entry(&self, entry: Entry<'_>) -> bool {
@@ -214,6 +232,7 @@ impl Fields {
             && entry.embedding_bytes() == embedding_bytes
             && entry.created_at() == self.0[CREATED_AT].1.created_at
             && entry.updated_at() == self.get_updated_at()
+            && entry.expires_at() == self.find_expiry()
     }
 
     fn iter_members(&self) -> impl Iterator<Item = &str> {
@@ -225,7 +244,8 @@ impl std::fmt::Debug for Fields {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Values { text, embedding_kind, .. } = self.get_text_values();
         let members = Vec::from_iter(self.iter_members()).join(",");
-        write!(formatter, "{text:?} {embedding_kind:?} {{{members}}}")
+        write!(formatter, "{text:?} {embedding_kind:?} {{{members}}}")?;
+        self.find_expiry().map_or(Ok(()), |date| write!(formatter, " until {date}"))
     }
 }
 
@@ -236,7 +256,14 @@ pub fn is_named(changes: &MemoryChanges, field: usize) -> bool {
         TEXT => changes.text.is_some() || changes.embedding.is_some(),
         METADATA => changes.metadata.is_some(),
         CREATED_AT => changes.created_at.is_some(),
-        UPDATED_AT => true,
+        EXPIRES_AT => changes.expires_at.is_some(),
+        // An update of only the expiry keeps the date.
+        UPDATED_AT => {
+            changes.expires_at.is_none()
+                || changes.updated_at.is_some()
+                || changes.metadata_patch.is_some()
+                || [TEXT, METADATA, CREATED_AT].into_iter().any(|other| is_named(changes, other))
+        }
         IMPORT => false,
         _ => {
             changes.metadata.is_some()

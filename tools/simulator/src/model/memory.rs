@@ -1,9 +1,9 @@
 //! The state of one memory, as a function of a set of its entries.
 
-use recallstore_model::FieldId;
+use recallstore_model::{DateTime, FieldId};
 
 use super::Record;
-use super::fields::{CREATED_AT, FIELD_COUNT, Fields, IMPORT};
+use super::fields::{CREATED_AT, EXPIRES_AT, FIELD_COUNT, Fields, IMPORT};
 
 #[derive(Clone)]
 pub struct Memory<'a> {
@@ -44,6 +44,15 @@ impl<'a> Memory<'a> {
 
     pub fn is_live(&self) -> bool {
         self.hiding_erase.is_none() && self.winner.get_operation().has_content()
+    }
+
+    pub fn find_expiry(&self) -> Option<DateTime> {
+        self.field_sources[EXPIRES_AT].fields.find_expiry()
+    }
+
+    /// A live memory that has expired is hidden from requests, and otherwise still live.
+    pub fn is_expired(&self, date: DateTime) -> bool {
+        self.field_sources[EXPIRES_AT].fields.is_expired(date)
     }
 
     /// Whether several entries supply the fields.

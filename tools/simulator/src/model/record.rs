@@ -7,7 +7,7 @@ use recallstore_model::{
 };
 use recallstore_replica::MemoryChanges;
 
-use super::fields::{FieldRank, Fields, UPDATED_AT, UpdateOrder, Values};
+use super::fields::{FieldRank, Fields, UPDATED_AT, UpdateOrder, Values, is_named};
 use super::{EntryId, get_entry_id};
 
 /// Orders the values of one field across generations.
@@ -64,7 +64,10 @@ impl Record {
         let timestamp = key_timestamp.unwrap_or(entry.timestamp());
         let tie_breaker = match entry.request() {
             Some(request) => WriterId::new(&request.to_seed(), batch_index),
-            None => entry.field_revisions().get_revision(FieldId::UPDATED_AT).writer,
+            None if is_named(changes, UPDATED_AT) => {
+                entry.field_revisions().get_revision(FieldId::UPDATED_AT).writer
+            }
+            None => entry.field_revisions().get_revision(FieldId::EXPIRES_AT).writer,
         };
         let (order, mut fields) = (UpdateOrder { timestamp, tie_breaker }, self.fields.clone());
         let follows_own_put = entry.timestamp() == self.generation;

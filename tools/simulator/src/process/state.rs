@@ -35,6 +35,8 @@ pub struct Node {
     pub process: Option<Process>,
     pub has_had_wrong_clock: bool,
     pub clock_offset_nanoseconds: i64,
+    /// The greatest offset that its clock has had.
+    pub max_clock_offset_nanoseconds: i64,
     pub has_had_bit_flip: bool,
     /// The frames, by last entry, that were synced here until a fault destroyed them.
     pub destroyed_frames: BTreeSet<EntryId>,
@@ -76,6 +78,7 @@ impl Node {
             process: None,
             has_had_wrong_clock: false,
             clock_offset_nanoseconds: 0,
+            max_clock_offset_nanoseconds: 0,
             has_had_bit_flip: false,
             destroyed_frames: BTreeSet::new(),
             held_while_ready: VersionVector::default(),

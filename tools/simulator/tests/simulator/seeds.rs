@@ -5,13 +5,15 @@ use std::sync::Mutex;
 use std::thread;
 
 use recallstore_simulator::{
-    FIRST_MEMBERSHIP_SEED, FIRST_SPLIT_SEED, FIRST_TOMBSTONE_SEED, Fault, Report, run_seed,
+    FIRST_EXPIRY_SEED, FIRST_MEMBERSHIP_SEED, FIRST_SPLIT_SEED, FIRST_TOMBSTONE_SEED, Fault,
+    Report, run_seed,
 };
 
 const SEED_COUNT: u64 = 400;
 const MEMBERSHIP_SEED_COUNT: u64 = 120;
 const SPLIT_SEED_COUNT: u64 = 50;
 const TOMBSTONE_SEED_COUNT: u64 = 60;
+const EXPIRY_SEED_COUNT: u64 = 50;
 /// One event message per line. Lines that start with `#` are headings.
 const REQUIRED_EVENTS: &str = include_str!("required-events.txt");
 
@@ -36,6 +38,12 @@ fn fixed_seeds_with_splits_keep_every_promise() {
 fn fixed_seeds_with_dropped_tombstones_keep_every_promise() {
     let seeds = FIRST_TOMBSTONE_SEED..FIRST_TOMBSTONE_SEED + TOMBSTONE_SEED_COUNT;
     check_seeds(seeds, include_str!("required-tombstone-events.txt"), &Fault::OLD_DISKS);
+}
+
+#[test]
+fn fixed_seeds_with_expiring_memories_keep_every_promise() {
+    let seeds = FIRST_EXPIRY_SEED..FIRST_EXPIRY_SEED + EXPIRY_SEED_COUNT;
+    check_seeds(seeds, include_str!("required-expiry-events.txt"), &[]);
 }
 
 /// Uses every core, which would otherwise idle after the short tests have finished.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use recallstore_model::{EntityTag, Timestamp};
 
 use crate::clients::Answer;
-use crate::model::fields::{Fields, UPDATED_AT};
+use crate::model::fields::Fields;
 use crate::model::{EntryId, Memory, Record};
 
 /// The state that each ETag named when it first appeared.
@@ -39,9 +39,7 @@ impl EntityTags {
     /// Returns the time of the latest write that the states with `tags` include.
     pub fn find_latest_timestamp(&self, tags: &[EntityTag]) -> Option<Timestamp> {
         let states = self.iter_states(tags);
-        states
-            .map(|state| state.fields.get_rank(UPDATED_AT).1.timestamp.max(state.generation))
-            .max()
+        states.map(|state| state.fields.find_latest_order().timestamp.max(state.generation)).max()
     }
 
     pub(super) fn iter_states(&self, tags: &[EntityTag]) -> impl Iterator<Item = &TaggedState> {

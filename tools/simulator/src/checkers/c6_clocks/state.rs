@@ -18,5 +18,7 @@ pub struct ClockHistory {
     pub version_offsets: Timeline<i64>,
     /// The version time minus the replica's date.
     pub date_offsets: Timeline<i64>,
+    /// The replica's date minus the true time.
+    pub date_errors: Timeline<i64>,
     pub(super) max_held_timestamp: Timestamp,
 }
