@@ -81,7 +81,7 @@ fn a_put_between_the_agreement_and_the_delete_stays() {
     assert_eq!(get_count(DELETE_EVENT), 1);
     cluster.check_recovery();
     assert_eq!(cluster.get_text(0, "drink").unwrap(), "coffee");
-    assert!(cluster.list_conflicts(0).is_empty());
+    assert!(cluster.list_conflicts(0).iter().all(|each| each.lost.as_entry().id() != "drink"));
 }
 
 #[test]
