@@ -1,5 +1,6 @@
 //! Spaces the commits of concurrent writes, so that they share syncs (journal/commit-pacing.md).
 
+use std::ops::Range;
 use std::time::Duration;
 
 /// The interval for each awaited write in a group beyond the first.
@@ -10,12 +11,20 @@ const MAX_INTERVAL: Duration = Duration::from_millis(8);
 const DECAY_DIVISOR: u32 = 16;
 /// After a group of this size, the next commit starts at once.
 const FULL_GROUP_BYTES: usize = 1 << 20;
+/// The longest allowed interval rises from zero to `MAX_INTERVAL` between these awaited writes a
+/// second. Below them, a large group only follows a slow sync, and a delay would save few commits.
+const PACED_RATES: Range<f64> = 260.0..380.0;
+/// The time constant of the moving average of that rate.
+const RATE_WINDOW: Duration = Duration::from_millis(200);
 
-/// Invariant: the interval never exceeds what the largest recent group justifies. A sequential
-/// writer makes groups of one write, and so never waits.
+/// Invariant: the interval never exceeds what the largest recent group justifies, nor what the
+/// recent rate does. A sequential writer makes groups of one write, and so never waits.
 #[derive(Default)]
 pub(super) struct CommitPacer {
     interval: Duration,
+    /// The awaited writes a second, as of `last_commit_at`.
+    rate: f64,
+    last_commit_at: Duration,
     next_commit_at: Duration,
 }
 
@@ -25,9 +34,19 @@ impl CommitPacer {
     pub fn record_group(&mut self, awaited_count: usize, byte_count: usize, now: Duration) {
         let justified = INTERVAL_PER_WRITE * awaited_count.saturating_sub(1) as u32;
         let decayed = self.interval - self.interval / DECAY_DIVISOR;
-        self.interval = justified.max(decayed).min(MAX_INTERVAL);
+        self.interval = justified.max(decayed).min(self.update_rate(awaited_count, now));
         let is_behind = byte_count >= FULL_GROUP_BYTES;
         self.next_commit_at = if is_behind { now } else { now + self.interval };
+    }
+
+    /// Adds `awaited_count` writes at `now` to the rate, and returns the longest interval for it.
+    fn update_rate(&mut self, awaited_count: usize, now: Duration) -> Duration {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.last_commit_at, now));
+        // Unlike `exp`, a division gives the same bits on every platform.
+        self.rate = self.rate / (1.0 + elapsed.div_duration_f64(RATE_WINDOW))
+            + awaited_count as f64 / RATE_WINDOW.as_secs_f64();
+        let fraction = (self.rate - PACED_RATES.start) / (PACED_RATES.end - PACED_RATES.start);
+        MAX_INTERVAL.mul_f64(fraction.clamp(0.0, 1.0))
     }
 
     /// Lets the next commit start at `time`, or earlier.
