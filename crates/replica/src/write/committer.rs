@@ -69,15 +69,16 @@ impl Committer {
         self.queue.measure_load(write, self.latches.iter_byte_counts(), max_bytes)
     }
 
-    /// Queues an admitted write. `backlog` decides how long it is held back.
+    /// Queues an admitted write. It is held back as `backlog` requires, and for at least `key_delay`.
     pub(super) fn push_local_write(
         &mut self,
         write: PreparedWrite,
         callback: WriteCallback,
         backlog: IndexBacklog,
+        key_delay: Duration,
         now: Duration,
     ) {
-        self.queue.push_local_write(write, callback, backlog, now);
+        self.queue.push_local_write(write, callback, backlog, key_delay, now);
     }
 
     pub fn push_foreign_span(&mut self, span: FrameSpan, derived: DerivedBatch) {
@@ -86,7 +87,8 @@ impl Committer {
 
     /// Returns how long writes should accumulate before the next commit.
     pub fn compute_commit_delay(&self, now: Duration) -> Duration {
-        self.pacer.compute_delay(now)
+        let due_at = self.queue.find_brief_delay_end().unwrap_or_default();
+        self.pacer.compute_delay(now).max(due_at.saturating_sub(now))
     }
 
     /// Takes the local writes that are due, and the frames of peers that `backlog` and `space` allow.
@@ -202,6 +204,11 @@ impl Committer {
     /// Whether any write or frame still needs a commit.
     pub fn has_uncommitted_items(&self) -> bool {
         !self.queue.is_empty() || !self.latches.is_empty()
+    }
+
+    /// Whether the next write needs a commit after `compute_commit_delay`, without another wake-up.
+    pub(super) fn has_briefly_delayed_write(&self) -> bool {
+        self.queue.find_brief_delay_end().is_some()
     }
 
     pub(super) fn has_committable_writes(&self) -> bool {

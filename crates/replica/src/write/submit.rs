@@ -1,6 +1,9 @@
 //! Passes a prepared write to the `Committer`, unless admission refuses it.
 
+use std::time::Duration;
+
 use super::admission::{LoadSample, check_second_copy};
+use super::queue::MAX_BRIEF_DELAY;
 use super::stamp::resolve_without_commit;
 use super::{IndexBacklog, PreparedWrite, WritePath};
 use crate::{Worker, WriteCallback};
@@ -9,9 +12,10 @@ impl WritePath<'_> {
     /// Queues `write` for the next commit. It never blocks.
     pub fn submit_write(&self, write: PreparedWrite, callback: WriteCallback) {
         let snapshot = self.store.borrow_snapshot();
-        if let Some(timestamp) = write.get_key_timestamp()
-            && timestamp > self.environment.read_version_clock()
-        {
+        let timestamp = write.get_key_timestamp().unwrap_or_default();
+        let key_delay = timestamp.duration_since(self.environment.read_version_clock());
+        let max_key_delay = if write.byte_count() == 0 { Duration::ZERO } else { MAX_BRIEF_DELAY };
+        if key_delay > max_key_delay {
             tracing::debug!("waiting for the time of a key");
             return self
                 .core
@@ -42,7 +46,9 @@ impl WritePath<'_> {
             let admission = self.build_admission(&snapshot).admit_write(&write, load);
             let is_queued = admission.is_ok();
             match admission {
-                Ok(backlog) => core.committer.push_local_write(write, callback, backlog, now),
+                Ok(backlog) => {
+                    core.committer.push_local_write(write, callback, backlog, key_delay, now)
+                }
                 Err(error) => callback(Err(error)),
             }
             is_queued
