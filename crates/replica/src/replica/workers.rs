@@ -24,17 +24,20 @@ impl Replica {
             core.parent_search.remove_lost_parents(&mut core.replicator, &self.store);
             self.bulk_catch_up.set_active(core.replicator.is_in_bulk_catch_up());
             core.committer.expire_writes(now, self.config.settings.acknowledgement_timeout);
-            if core.committer.has_uncommitted_items() || self.log.has_stale_marker(&core.replicator)
-            {
+            let is_maintenance_due = now >= core.next_maintenance_at;
+            // The commit worker also measures the free disk space.
+            let has_commit_work = is_maintenance_due
+                || core.committer.has_uncommitted_items()
+                || self.log.has_stale_marker(&core.replicator);
+            if has_commit_work && !core.committer.expects_commit(&core.replicator, now) {
                 self.host.wake_worker(Worker::Commit);
             }
-            if now >= core.next_maintenance_at {
+            if is_maintenance_due {
                 core.next_maintenance_at = find_next_period(now, MAINTENANCE_INTERVAL);
                 self.faults.resume_failed_workers();
-                // The commit worker measures the free disk space.
                 for worker in Worker::ALL
                     .into_iter()
-                    .filter(|worker| ![Worker::Plan, Worker::Ship].contains(worker))
+                    .filter(|worker| ![Worker::Commit, Worker::Plan, Worker::Ship].contains(worker))
                 {
                     self.host.wake_worker(worker);
                 }

@@ -201,6 +201,16 @@ impl Committer {
         self.delayed.get_first_due_time(clock).unwrap_or(Duration::MAX)
     }
 
+    /// Whether a tick at `now` can leave all queued items to the commit of the next awaited write.
+    /// If none arrives, the next tick commits them.
+    pub fn expects_commit(&self, replicator: &Replicator, now: Duration) -> bool {
+        self.pacer.expects_commit(now)
+            && !self.queue.has_local_writes()
+            && !self.queue.has_throttled_items()
+            && self.latches.is_empty()
+            && !replicator.is_commit_due()
+    }
+
     /// Whether any write or frame still needs a commit.
     pub fn has_uncommitted_items(&self) -> bool {
         !self.queue.is_empty() || !self.latches.is_empty()

@@ -14,6 +14,10 @@ const FULL_GROUP_BYTES: usize = 1 << 20;
 /// The longest allowed interval rises from zero to `MAX_INTERVAL` between these awaited writes a
 /// second. Below them, a large group only follows a slow sync, and a delay would save few commits.
 const PACED_RATES: Range<f64> = 260.0..380.0;
+/// At this many awaited writes a second, the next one commits sooner on average than the next tick.
+const FREQUENT_COMMIT_RATE: f64 = 50.0;
+/// No further commit is expected once none has had an awaited write for this long.
+const MAX_COMMIT_GAP: Duration = Duration::from_millis(20);
 /// The time constant of the moving average of that rate.
 const RATE_WINDOW: Duration = Duration::from_millis(200);
 
@@ -22,9 +26,9 @@ const RATE_WINDOW: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub(super) struct CommitPacer {
     interval: Duration,
-    /// The awaited writes a second, as of `last_commit_at`.
+    /// The awaited writes a second, as of the last commit with such a write.
     rate: f64,
-    last_commit_at: Duration,
+    last_awaited_at: Duration,
     next_commit_at: Duration,
 }
 
@@ -34,19 +38,25 @@ impl CommitPacer {
     pub fn record_group(&mut self, awaited_count: usize, byte_count: usize, now: Duration) {
         let justified = INTERVAL_PER_WRITE * awaited_count.saturating_sub(1) as u32;
         let decayed = self.interval - self.interval / DECAY_DIVISOR;
-        self.interval = justified.max(decayed).min(self.update_rate(awaited_count, now));
+        if awaited_count > 0 {
+            self.update_rate(awaited_count, now);
+        }
+        let fraction = (self.rate - PACED_RATES.start) / (PACED_RATES.end - PACED_RATES.start);
+        self.interval = justified.max(decayed).min(MAX_INTERVAL.mul_f64(fraction.clamp(0.0, 1.0)));
         let is_behind = byte_count >= FULL_GROUP_BYTES;
         self.next_commit_at = if is_behind { now } else { now + self.interval };
     }
 
-    /// Adds `awaited_count` writes at `now` to the rate, and returns the longest interval for it.
-    fn update_rate(&mut self, awaited_count: usize, now: Duration) -> Duration {
-        let elapsed = now.saturating_sub(std::mem::replace(&mut self.last_commit_at, now));
+    /// Whether awaited writes are so frequent that the entries of peers can wait for their next commit.
+    pub fn expects_commit(&self, now: Duration) -> bool {
+        self.rate >= FREQUENT_COMMIT_RATE && now < self.last_awaited_at + MAX_COMMIT_GAP
+    }
+
+    fn update_rate(&mut self, awaited_count: usize, now: Duration) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.last_awaited_at, now));
         // Unlike `exp`, a division gives the same bits on every platform.
         self.rate = self.rate / (1.0 + elapsed.div_duration_f64(RATE_WINDOW))
             + awaited_count as f64 / RATE_WINDOW.as_secs_f64();
-        let fraction = (self.rate - PACED_RATES.start) / (PACED_RATES.end - PACED_RATES.start);
-        MAX_INTERVAL.mul_f64(fraction.clamp(0.0, 1.0))
     }
 
     /// Lets the next commit start at `time`, or earlier.
@@ -97,6 +107,17 @@ mod tests {
     fn writes_at_a_low_rate_hardly_wait() {
         let (_, mean_wait) = simulate_arrivals(200.0);
         assert!(mean_wait < COMMIT_DURATION / 2, "the mean wait is {mean_wait:?}");
+    }
+
+    #[test]
+    fn a_group_that_follows_a_slow_sync_delays_no_write_at_a_low_rate() {
+        let (mut pacer, mut now) = (CommitPacer::default(), Duration::ZERO);
+        for awaited_count in [1; 200].into_iter().chain([4]) {
+            now += Duration::from_millis(5) * awaited_count as u32;
+            pacer.record_group(awaited_count, 0, now);
+        }
+        assert_eq!(pacer.compute_delay(now), Duration::ZERO);
+        assert!(pacer.expects_commit(now) && !pacer.expects_commit(now + MAX_COMMIT_GAP));
     }
 
     #[test]
