@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use arrayvec::ArrayString;
 use bytemuck::{Pod, Zeroable};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::StoreError;
 
@@ -83,8 +83,7 @@ impl Sub for LogPosition {
 }
 
 /// Name of a replica: a DNS label, because it is also the subject of the replica's certificate.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ReplicaName(ArrayString<{ ReplicaName::MAX_BYTES }>);
 
 impl ReplicaName {
@@ -118,11 +117,30 @@ impl FromStr for ReplicaName {
     }
 }
 
-impl TryFrom<String> for ReplicaName {
-    type Error = StoreError;
+/// A heartbeat has two dozen names, so neither direction allocates a `String`.
+impl Serialize for ReplicaName {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.as_str())
+    }
+}
 
-    fn try_from(name: String) -> Result<Self, StoreError> {
-        name.parse()
+impl<'de> Deserialize<'de> for ReplicaName {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct NameVisitor;
+
+        impl de::Visitor<'_> for NameVisitor {
+            type Value = ReplicaName;
+
+            fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.write_str("a string")
+            }
+
+            fn visit_str<E: de::Error>(self, name: &str) -> Result<ReplicaName, E> {
+                name.parse().map_err(E::custom)
+            }
+        }
+
+        deserializer.deserialize_str(NameVisitor)
     }
 }
 
