@@ -219,15 +219,25 @@ impl Replicator {
         self.receiver.replace_accepted_frames(received, stored, &self.table);
     }
 
-    pub fn handle_commit(&mut self, spans: impl IntoIterator<Item = FrameSpan>, now: Duration) {
+    pub fn handle_commit(&mut self, spans: Vec<FrameSpan>, now: Duration) {
         let Self { table, sender, receiver, effects, .. } = self;
         self.schedule.record_change();
         // Each received origin of `spans`, with whether its source expects a confirmation at once.
         let mut origins = BTreeMap::new();
-        for span in spans {
-            if let Some(is_expedited) = receiver.release_frames(&span, table) {
+        for span in &spans {
+            if let Some(is_expedited) = receiver.release_frames(span, table) {
                 *origins.entry(span.origin()).or_default() |= is_expedited;
             }
+        }
+        // A batch that joins the commit of an awaited write has not waited for a tick yet.
+        if spans.iter().any(|span| span.origin() == table.origin())
+            || origins.values().any(|is_expedited| *is_expedited)
+        {
+            for (origin, _) in origins.iter().filter(|(_, is_expedited)| !**is_expedited) {
+                sender.defer_relayed_frames(origin.incarnation, table, now);
+            }
+        }
+        for span in spans {
             table.record_commit(span.origin(), span.last());
             sender.cache_frames(span);
         }

@@ -92,6 +92,13 @@ impl Outbound {
         now < self.slow_until
     }
 
+    /// Lets the frames after `durable` wait until `time`, unless earlier ones are waiting already.
+    pub fn defer_frames(&mut self, durable: Sequence, time: Duration) {
+        if self.sent == durable {
+            self.next_batch_at = time;
+        }
+    }
+
     /// Returns whether the previous credit was exhausted.
     pub fn raise_credit(&mut self, credit: u64) -> bool {
         let was_exhausted = self.sent_bytes >= self.credit;

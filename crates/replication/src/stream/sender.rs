@@ -158,9 +158,24 @@ impl Sender {
         for outbound in self.streams.values_mut() {
             let origin = outbound.stream().origin;
             let durable = table.durable().get(origin.incarnation);
-            // A relay forwards at once, because the origin has batched the entries already.
+            // The origin has batched relayed entries already, so only `defer_relayed_frames` delays them.
             let next_batch_at = (origin == table.origin()).then_some(next_batch_at);
             outbound.send_due_frames(durable, &self.recent, next_batch_at, now, effects);
+        }
+    }
+
+    /// Leaves the next frames of the relayed `origin` to the next tick, which sends them together with
+    /// those of the other origins. Call it before `table` shows their commit.
+    pub fn defer_relayed_frames(
+        &mut self,
+        origin: Incarnation,
+        table: &ReplicaTable,
+        now: Duration,
+    ) {
+        let durable = table.durable().get(origin);
+        let next_batch_at = find_next_period(now, self.settings.batch_interval);
+        for (_, outbound) in self.streams.iter_mut().filter(|((_, each), _)| *each == origin) {
+            outbound.defer_frames(durable, next_batch_at);
         }
     }
 

@@ -1,5 +1,6 @@
 //! Entries travel in batches, except where a request waits for them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use recallstore_model::Sequence;
@@ -21,6 +22,7 @@ fn start_with_default_protocol(region_sizes: &[usize]) -> Simulation {
     let mut parameters = Parameters::for_script(region_sizes);
     parameters.settings.protocol = ProtocolSettings::default();
     parameters.settings.memtable_bytes = 1 << 20;
+    parameters.settings.backlog_commit_bytes = 1 << 20;
     let mut cluster = Simulation::new(parameters);
     cluster.wait_for_convergence();
     cluster.run_for(3 * SECOND);
@@ -138,4 +140,52 @@ fn an_idle_replica_ticks_four_times_a_second_and_resumes_at_once() {
     assert!(measure_max_latency(&mut cluster, 1, Durability::Replica) < PROCESSING_TIME);
     cluster.run_for(REGION_DELAY + 50 * MILLISECOND + PROCESSING_TIME);
     assert!((0..4).all(|node| count_entries(&cluster, node) == 1));
+}
+
+/// Sends `write_count` writes, at 70 a second to each of the `node_count` nodes. Returns the times
+/// from each write's commit to its arrival on all nodes, in ascending order.
+fn run_steady_traffic(
+    cluster: &mut Simulation,
+    node_count: usize,
+    write_count: usize,
+) -> Vec<Duration> {
+    let (mut rng, mut delays, mut sent_count) = (fastrand::Rng::with_seed(1), Vec::new(), 0);
+    let mut commit_times = BTreeMap::new();
+    while delays.len() < write_count {
+        for node in 0..node_count {
+            if sent_count < write_count && rng.u32(..1000) < 70 {
+                let write = cluster.begin_put(&format!("m{sent_count}"), "tea");
+                cluster.set_retry_style(write, RetryStyle::OpaqueKey);
+                let attempt = cluster.create_attempt(write, 0);
+                cluster.deliver_attempt(attempt, node);
+                sent_count += 1;
+            }
+        }
+        cluster.run_for(MILLISECOND);
+        let watermarks = Vec::from_iter(
+            (0..node_count).map(|node| cluster.get_replica(node).get_status().watermark),
+        );
+        for (node, watermark) in watermarks.iter().enumerate() {
+            let origin = cluster.get_replica(node).config().origin.incarnation;
+            let (times, arrived_count): &mut (Vec<_>, usize) =
+                commit_times.entry(node).or_default();
+            times.resize(watermark.get(origin).0 as usize, cluster.get_time());
+            let last = watermarks.iter().map(|each| each.get(origin).0 as usize).min().unwrap();
+            delays
+                .extend(times[*arrived_count..last].iter().map(|time| cluster.get_time() - *time));
+            *arrived_count = last;
+        }
+    }
+    delays.sort();
+    delays
+}
+
+#[test]
+fn under_steady_traffic_batches_need_no_commits_and_arrive_within_three_intervals() {
+    let mut cluster = start_with_default_protocol(&[3, 3, 3]);
+    let delays = run_steady_traffic(&mut cluster, 9, 1500);
+    let commit_count: usize = (0..9).map(|node| cluster.get_commit_count(node)).sum();
+    assert!(delays[delays.len() * 99 / 100] <= 150 * MILLISECOND + REGION_DELAY);
+    // Each write has two commits, a few of which are shared. A commit at each tick would add 5%.
+    assert!(commit_count < 2 * delays.len(), "{commit_count} commits");
 }
