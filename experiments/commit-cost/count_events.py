@@ -54,14 +54,26 @@ def main() -> None:
     with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
         profile = os.environ.get("PROFILE")
         events = ["-g", "-F1999"] if profile else ["-e", ",".join(EVENTS)]
-        record = ["perf", "record", "-qN", "--per-thread", "-o", profile or file.name, "-p", replica_ids, *events]
+        record = [
+            "perf",
+            "record",
+            "-qN",
+            "--per-thread",
+            "-o",
+            profile or file.name,
+            "-p",
+            replica_ids,
+            *events,
+        ]
         subprocess.run([*record, "--", "sleep", str(duration)], check=True)
         report = json.loads(generator.communicate()[0].splitlines()[0])
         counts = {} if profile else count_events(file.name)
     print(f"write {report['writes']['p50_ms']:.1f}/{report['writes']['p99_ms']:.1f} ms")
     for thread, counter in sorted(counts.items(), key=lambda item: -item[1].total()):
         cells = ((name, count / duration / int(rate)) for name, count in counter.most_common(12))
-        print(thread, *(f"{name} {count:.3f}" for name, count in cells if count >= 0.0005), sep="; ")
+        print(
+            thread, *(f"{name} {count:.3f}" for name, count in cells if count >= 0.0005), sep="; "
+        )
 
 
 main()
