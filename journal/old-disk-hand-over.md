@@ -44,8 +44,8 @@ The tests are `test_obsolete_disk_hand_over.py` and `a_disk_from_before_a_split_
 
 - An operator must run it, as for the refill that such a disk needs anyway. The replica keeps its data and names the command until then.
 - A version that becomes a compacted range has no conflict report, only the command's warning.
-- An updated import whose first entry the old disk has compacted looks like a deleted memory, because an import has no creation time. The command names it.
-- Old disks that take each other for all members drop their own tombstones after a retention. Those deletes are not handed over.
+- Old disks that take each other for all members remove entries by themselves, which a cut-off region never does. A delete that they have dropped is then not handed over.
+  An updated import whose first entry they have removed looks like a deleted memory, because an import has no creation time. The command names it.
 
 ## The third limit stays
 

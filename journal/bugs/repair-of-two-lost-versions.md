@@ -13,5 +13,6 @@
 **Rejected.** Keeping every header above a whole version would keep a hot memory's entire history until its oldest segment is rewritten. Keeping the concurrent updates of every earlier state would make each purge rewrite most segments twice.
 
 **Cost.** At most one more header for each memory and segment, until a later pass. A memory with two versions is not affected, and neither is a purge whose versions are in log order.
+The simulator's 200 seeds from 700,000 overwrite a few ids constantly. With the fix they made 23,932 entries header-only instead of 23,105, and rewrote 20,649 segments instead of 20,612. Of the purges, 7.8% instead of 5.8% scanned a second time. It was not measured on real processes.
 
 **Tests.** `a_repair_of_two_lost_versions_restores_no_older_version` and `a_repair_restores_no_older_version_if_the_previous_one_is_corrupt_and_a_peer_has_removed_it` in the simulator.

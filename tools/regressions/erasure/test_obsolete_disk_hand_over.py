@@ -9,6 +9,8 @@ from tools.regressions.erasure.test_tombstone_retention import (
 )
 from tools.regressions.support import ApiClient, kill_replicas, run_cli, run_cluster
 
+EXPIRY = "2100-01-01T00:00:00Z"
+
 
 async def swap_disks(replicas):
     """Exchanges each data directory with a spare one. A rename keeps a disk's identity."""
@@ -30,7 +32,8 @@ async def update_text(client, replica, memory_id, text):
 async def write_memories(client, replicas, prefix):
     """Returns the texts that the writes must leave, by id."""
     first, second = replicas
-    added = await client.commit_write(first, "POST", "memories", {"text": "added"})
+    body = {"text": "added", "expires_at": EXPIRY}
+    added = await client.commit_write(first, "POST", "memories", body)
     await client.put_memory(first, f"{prefix}-put", "put", {"level": 1})
     body = {"memories": [{"id": f"{prefix}-import", "text": "imported"}]}
     await client.send_until_ok(first, "POST", "import", body)
@@ -51,11 +54,15 @@ async def test_obsolete_disks_hand_over_their_writes_and_revive_nothing(tmp_path
         client, member, old = ApiClient(cluster), cluster.replicas[0], cluster.get_region("r2")
         for memory_id in DELETED_ID, "early-shared", "early-deleted", "late-shared", "late-deleted":
             await client.put_memory(member, memory_id, "tea")
+        erased = ApiClient(cluster, "bob")
+        await erased.put_memory(member, "earlier", "tea")
         await cluster.wait_until_replicated()
         # These writes end up below the horizon, as all do if wall clocks hide the age of a disk.
         with isolate_region(cluster, "r2"):
             expected = await write_memories(client, old, "early")
+            await erased.erase_assistant(old[0])
             await swap_disks(old)
+        await erased.put_memory(member, "later", "coffee")
         await update_text(client, member, "late-shared", "coffee")
         await delete_until_dropped(cluster)
         with isolate_region(cluster, "r2"):
@@ -95,6 +102,8 @@ async def test_obsolete_disks_hand_over_their_writes_and_revive_nothing(tmp_path
                 for prefix in "early", "late":
                     assert memories[f"{prefix}-shared"]["metadata"] == {"level": 2}
                     assert memories[f"{prefix}-put"]["metadata"] == {"level": 1}
+                assert [each.get("expires_at") for each in memories.values()].count(EXPIRY) == 2
+                assert await erased.list_ids(replica) == ["later"]
                 assert not replica.find_files(b"revived")
                 audit = await cluster.post_until_accepted(replica, "/v1/audit")
                 assert audit["violations"] == []

@@ -1,6 +1,6 @@
 //! Advances the clean time and the horizon, and refuses the links of an *obsolete* disk.
 //!
-//! Such a disk may store a version whose tombstone the members have dropped. It hands over nothing,
+//! Such a disk may store a version whose tombstone the members have dropped. It ships nothing,
 //! because even a new update could revive a deleted memory.
 //!
 //! Each `process_digest` parameter is `None` unless all members are connected and agree on their
