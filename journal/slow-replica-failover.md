@@ -28,6 +28,24 @@ python3 -m tools.peak local --memories 60000 --tuning worker_threads=2 memory_bu
 
 The rest were answered late.
 
+## Past saturation
+
+On twelve machines, throughput fell by a fifth past saturation. Six local replicas with 280 MiB, 400,000 memories on a shared disk and a quota of 0.8 cores each did the same. Each pair of rows ran at once, one run each.
+
+| Succeeded a second (device reads per search), when offered | 15,000 or 16,000 | 20,000 or 22,000 | 30,000 | 45,000 |
+|---|---|---|---|---|
+| The design above | 16,000 (1.8) | 15,100 (2.9) | 15,300 (2.8) | 12,000 (2.8) |
+| Also a limit that starts from the peak | 16,000 (1.6) | 14,700 (3.2) | 17,200 (2.6) | 12,000 (3.1) |
+| That again | 15,000 (1.1) | 15,700 (2.8) | 14,300 (2.8) | |
+| Also refusals of displaced requests | 15,000 (1.1) | 19,000 (2.1) | 17,200 (1.6) | |
+
+- **The client's limit starts from its recent peak.** It used to start from the attempts in flight at a refusal. After a stall the responses arrive together, so the last refusal set it to 4, from which it needs 20 round trips to grow by a factor of e.
+  The table shows no gain, as expected of a replica that never stalls. The cause was found by reading the code, and only a unit test shows it.
+- **The guess that every client sees refusals under a general overload was wrong.** A client sends little to another region, so it saw few refusals there, and still moved a tenth of its calls.
+  The replica knows better. For 500 ms after any refusal for its CPU or disk, it now refuses each displaced request that needs the disk. That gains a fifth.
+
+At 1.6 times its capacity, the cluster serves 91% of it. Writes have their own limit and fail less than searches, so the mix becomes more expensive. The cache still falls to 81 or 85% of its size, for the [memory of the waiting requests](uncounted-memory.md).
+
 ## An outdated timestamp was reported to the caller
 
 Under overload, two writes ended with `invalid_timestamp`. A delayed attempt was refused for its age while its hedge was in doubt, so the key could not be replaced. The hedge's later `overloaded` had the same rank, and the call ended with the first refusal.

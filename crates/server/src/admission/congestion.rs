@@ -1,5 +1,7 @@
-//! Measures for how long requests have been queueing for an event loop or the disk, so that the
-//! shipping of backlogs can yield to them before any is refused (journal/paced-shipping.md).
+//! Records when requests queue for an event loop or the disk, and when they are refused for that.
+//!
+//! The shipping of backlogs yields to them before any is refused (journal/paced-shipping.md), and
+//! the requests that were meant for other replicas yield after that.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -9,6 +11,8 @@ use crate::uptime::read_uptime;
 /// A request that waits longer is late. Refusals start at four times this wait.
 const MAX_WAIT: Duration = Duration::from_millis(10);
 const SLOT_DURATION: Duration = Duration::from_millis(10);
+/// The replica counts as overloaded for this long after a refusal.
+const OVERLOAD_DURATION: Duration = Duration::from_millis(500);
 
 /// The meter of this process's event loops and disk.
 pub(crate) static CONGESTION: CongestionMeter = CongestionMeter::new();
@@ -18,11 +22,17 @@ pub(crate) static CONGESTION: CongestionMeter = CongestionMeter::new();
 pub(crate) struct CongestionMeter {
     last_slot_index: AtomicU64,
     slot_count: AtomicU64,
+    /// The uptime in milliseconds until which the replica is overloaded.
+    overload_end_ms: AtomicU64,
 }
 
 impl CongestionMeter {
-    const fn new() -> Self {
-        Self { last_slot_index: AtomicU64::new(0), slot_count: AtomicU64::new(0) }
+    pub const fn new() -> Self {
+        Self {
+            last_slot_index: AtomicU64::new(0),
+            slot_count: AtomicU64::new(0),
+            overload_end_ms: AtomicU64::new(0),
+        }
     }
 
     /// Call when a request has ended a `wait` for its event loop, a disk permit or the device.
@@ -36,6 +46,16 @@ impl CongestionMeter {
     pub fn get_congested_duration(&self) -> Duration {
         let slot_count = self.slot_count.load(Ordering::Relaxed);
         Duration::from_nanos_u128(SLOT_DURATION.as_nanos() * u128::from(slot_count))
+    }
+
+    /// Call when a request was refused because it had waited for too long.
+    pub fn record_refusal(&self) {
+        let end = read_uptime() + OVERLOAD_DURATION;
+        self.overload_end_ms.store(end.as_millis() as u64, Ordering::Relaxed);
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        read_uptime() < Duration::from_millis(self.overload_end_ms.load(Ordering::Relaxed))
     }
 
     fn record_late_request(&self, now: Duration) {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use recallstore_model::{ErrorCode, StoreError};
 
-use crate::admission::congestion::CONGESTION;
+use crate::admission::congestion::CongestionMeter;
 use crate::admission::fair_semaphore::{FairLimits, FairPermit, FairSemaphore, Shares};
 use crate::admission::tenant::Tenant;
 use crate::http::ApiResult;
@@ -24,10 +24,9 @@ const SAMPLE_COUNT: u32 = 64;
 const QUEUE_LENGTH: usize = 1024;
 /// A longer wait means that clients must send less (journal/overload.md).
 const WAIT_TIMEOUT: Duration = Duration::from_millis(100);
-/// For this long after a refusal, a displaced request does not wait for a permit.
-const OVERLOAD_DURATION: Duration = Duration::from_secs(1);
 
 pub(crate) struct DiskAdmission {
+    congestion: &'static CongestionMeter,
     permits: FairSemaphore,
     state: Mutex<AdmissionState>,
 }
@@ -36,13 +35,13 @@ struct AdmissionState {
     limit: ConcurrencyLimit,
     /// Exceeds the limit after a decrease, until enough requests have finished.
     permit_count: usize,
-    last_refusal_at: Option<Instant>,
     last_long_wait_at: Option<Instant>,
 }
 
 impl DiskAdmission {
-    pub fn new() -> Self {
+    pub fn new(congestion: &'static CongestionMeter) -> Self {
         Self {
+            congestion,
             permits: FairSemaphore::new(FairLimits {
                 resource_name: "the disk",
                 capacity: INITIAL_LIMIT,
@@ -53,7 +52,6 @@ impl DiskAdmission {
             state: Mutex::new(AdmissionState {
                 limit: ConcurrencyLimit::new(INITIAL_LIMIT),
                 permit_count: INITIAL_LIMIT,
-                last_refusal_at: None,
                 last_long_wait_at: None,
             }),
         }
@@ -67,9 +65,13 @@ impl DiskAdmission {
         is_displaced: bool,
     ) -> ApiResult<DiskPermit> {
         check_delay_before_disk_read(tenant)?;
+        if is_displaced && self.congestion.is_overloaded() {
+            let message = "this replica is overloaded, and the request was meant for another one";
+            return Err(StoreError::new(ErrorCode::Overloaded, message));
+        }
         let permit = match self.permits.try_acquire(tenant, 1) {
             Some(permit) => permit,
-            None => self.wait_for_permit(tenant, is_displaced).await?,
+            None => self.wait_for_permit(tenant).await?,
         };
         Ok(DiskPermit { admission: self, permit: Some(permit) })
     }
@@ -89,7 +91,7 @@ impl DiskAdmission {
     }
 
     fn record_latency(&'static self, latency: Duration) {
-        CONGESTION.record_wait(latency);
+        self.congestion.record_wait(latency);
         let mut state = self.state.lock();
         state.limit.record_latency(latency);
         let added_count = state.limit.value.saturating_sub(state.permit_count);
@@ -105,29 +107,16 @@ impl DiskAdmission {
         self.state.lock().last_long_wait_at > Some(time)
     }
 
-    async fn wait_for_permit(
-        &'static self,
-        tenant: Tenant,
-        is_displaced: bool,
-    ) -> ApiResult<FairPermit> {
+    async fn wait_for_permit(&'static self, tenant: Tenant) -> ApiResult<FairPermit> {
         let started_at = Instant::now();
-        let last_refusal_at = {
-            let mut state = self.state.lock();
-            state.limit.was_reached = true;
-            state.last_refusal_at
-        };
-        if is_displaced && last_refusal_at.is_some_and(|time| started_at < time + OVERLOAD_DURATION)
-        {
-            let message = "the disk is overloaded, and the request was meant for another replica";
-            return Err(StoreError::new(ErrorCode::Overloaded, message));
-        }
+        self.state.lock().limit.was_reached = true;
         let result = self.permits.acquire(tenant, 1).await;
         let (mut state, now) = (self.state.lock(), Instant::now());
-        CONGESTION.record_wait(now - started_at);
+        self.congestion.record_wait(now - started_at);
         if now - started_at > TARGET_LATENCY {
             state.last_long_wait_at = Some(now);
         }
-        result.inspect_err(|_| state.last_refusal_at = Some(now))
+        result.inspect_err(|_| self.congestion.record_refusal())
     }
 }
 
@@ -185,6 +174,10 @@ mod tests {
 
     use super::*;
 
+    fn create_admission() -> &'static DiskAdmission {
+        Box::leak(DiskAdmission::new(Box::leak(CongestionMeter::new().into())).into())
+    }
+
     fn acquire_all(admission: &'static DiskAdmission) -> Vec<DiskPermit> {
         let try_acquire = || admission.acquire_permit(Tenant::ANONYMOUS, false).now_or_never();
         std::iter::from_fn(|| try_acquire()?.ok()).collect()
@@ -192,7 +185,7 @@ mod tests {
 
     #[tokio::test]
     async fn concurrency_follows_the_latency_of_the_device() {
-        let admission: &_ = Box::leak(DiskAdmission::new().into());
+        let admission = create_admission();
         // The latency of this device is its queue length times `service_time_us`.
         for (service_time_us, expected_counts) in
             [(1, 192..193), (50, 85..115), (200, 21..30), (5000, 12..13), (50, 85..115)]
@@ -210,7 +203,7 @@ mod tests {
 
     #[tokio::test]
     async fn after_a_refusal_only_requests_that_are_not_displaced_wait() {
-        let admission: &_ = Box::leak(DiskAdmission::new().into());
+        let admission = create_admission();
         let (_permits, start) = (acquire_all(admission), Instant::now());
         let acquire_permit =
             |is_displaced| admission.acquire_permit(Tenant::ANONYMOUS, is_displaced);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use recallstore_replica::Settings;
 use tokio::sync::Semaphore;
 
+use super::congestion::CONGESTION;
 use super::disk_admission::DiskAdmission;
 use super::request_memory::{MemoryBudget, OVERSIZED_REQUEST_COUNT};
 use crate::admission::fair_semaphore::{FairLimits, FairSemaphore, Shares};
@@ -83,7 +84,7 @@ impl Pools {
                 queue_length: 32,
                 timeout: None,
             })?,
-            disk_reads: DiskAdmission::new(),
+            disk_reads: DiskAdmission::new(&CONGESTION),
             small_writes: FairSemaphore::new(write_limits).with_uncontended_limit(),
             large_writes: FairSemaphore::new(write_limits).with_uncontended_limit(),
             max_token_waiter_count: resources.compute_connection_limit() / 4,

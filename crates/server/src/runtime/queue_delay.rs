@@ -145,6 +145,7 @@ fn check_admission(admit: impl FnOnce(&mut QueueState) -> bool) -> Result<(), St
         if admit(queue) {
             return Ok(());
         }
+        CONGESTION.record_refusal();
         let message = format!("the request waited {:.0?} for a CPU", queue.delay);
         Err(StoreError::new(ErrorCode::Overloaded, message))
     })
