@@ -63,6 +63,23 @@ async def test_puts_that_race_with_the_deletes_of_their_expired_versions_stay(tm
         assert [each for each in page["conflicts"] if "delete" in str(each)] == []
 
 
+async def test_frequent_puts_of_one_expired_id_delay_no_other_delete(tmp_path):
+    async with run_cluster(
+        tmp_path, region_count=2, replicas_per_region=2, region_delay_s=0.3
+    ) as cluster:
+        sweeper, client = cluster.replicas[0], ApiClient(cluster)
+        await purge_replicas(cluster)
+        earlier, later = format_expiry(-2), format_expiry(-1)
+        await put_expiring(client, sweeper, "frequent", earlier)
+        await put_expiring(client, sweeper, "expired", later)
+
+        async def put_and_check_delete():
+            await put_expiring(client, sweeper, "frequent", earlier)
+            return (await fetch_trace(client, sweeper, "expired"))["current"]["op"] == "delete"
+
+        await cluster.wait_until("delete beside the frequent puts", put_and_check_delete)
+
+
 async def test_one_correct_clock_prevents_an_early_delete(tmp_path):
     async with run_cluster(tmp_path) as cluster:
         (*fast, correct), client = cluster.replicas, ApiClient(cluster)
@@ -70,6 +87,8 @@ async def test_one_correct_clock_prevents_an_early_delete(tmp_path):
         await cluster.wait_until_replicated()
         await cluster.restart_with_clocks(fast, 3600)
         await cluster.wait_until_connected()
+        # A sweep then waits at "later", whose time only the fast clocks have reached.
+        await asyncio.sleep(SWEEPS_DURATION_S)
         await put_expiring(client, correct, "expired", format_expiry(-1))
         await wait_until_deleted(client, correct, "expired")
         await asyncio.sleep(SWEEPS_DURATION_S)

@@ -148,7 +148,7 @@ impl ExpirySweeper {
         state.sweep.take_if(|sweep| sweep.bound.date > date || sweep.request_count < request_count);
         if state.sweep.is_none() && (now >= state.next_sweep_at || is_requested) {
             let bound = ExpiryBound { date, end: snapshot.log.end() };
-            state.sweep = Some(Sweep::new(bound, request_count));
+            state.sweep = Some(Sweep::new(bound, request_count, self.clocks.read_version_clock()));
             state.next_sweep_at = now + SWEEP_INTERVAL;
         }
         let Some(sweep) = &mut state.sweep else { return Ok(false) };
@@ -171,7 +171,7 @@ impl ExpirySweeper {
         if let Some(permit) = permit.filter(|_| !deletable.is_empty()) {
             self.submit_deletes(write_path, deletable, permit);
         } else if let Some(expires_at) = oldest_expiry {
-            let has_slow_member = self.core.update(|core, _| {
+            let (earliest_time, is_connected) = self.core.update(|core, _| {
                 let replicator = &mut core.replicator;
                 if self.is_first_ready_member(replicator) {
                     state.permit_request.start_request(
@@ -180,13 +180,20 @@ impl ExpirySweeper {
                         expires_at,
                     );
                 }
-                replicator.find_process_digest().is_some()
-                    && DateTime::from(replicator.find_earliest_wall_time() + MAX_AWAITED_SKEW)
-                        < expires_at
+                (replicator.find_earliest_wall_time(), replicator.find_process_digest().is_some())
             });
             // A purge must not wait for a wrong clock.
-            if has_slow_member {
+            if is_connected && DateTime::from(earliest_time + MAX_AWAITED_SKEW) < expires_at {
                 self.report.lock().served_request_count = sweep.request_count;
+            }
+            // Neither must the memories that were written since, and have expired by every clock.
+            let earliest_date = DateTime::from(earliest_time);
+            if earliest_date < expires_at && now >= state.next_sweep_at {
+                state.next_sweep_at = now + SWEEP_INTERVAL;
+                if sweep.has_later_row(&snapshot, earliest_date)? {
+                    let swept = ExpiryBound { date: DateTime(expires_at.0 - 1), ..sweep.bound };
+                    (state.swept, state.sweep) = (swept, None);
+                }
             }
         } else if is_finished {
             (state.swept, state.sweep) = (sweep.bound, None);

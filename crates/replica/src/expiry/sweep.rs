@@ -1,7 +1,7 @@
 //! Finds the live memories among the expiry rows that have become due.
 
 use itertools::Itertools;
-use recallstore_model::{DateTime, Fields, OwnedEntry, select_content_sources};
+use recallstore_model::{DateTime, Fields, OwnedEntry, Timestamp, select_content_sources};
 use recallstore_storage::{ExecutionMode, ExpiryBound, ExpiryRow, Row, StorageResult, StoredForm};
 
 use super::permit::DeletePermit;
@@ -19,6 +19,8 @@ pub(super) struct Sweep {
     pub bound: ExpiryBound,
     /// The number of requests that precede this sweep.
     pub request_count: u64,
+    /// The version time after `bound` was taken. No entry within `bound` has a later generation.
+    started_at: Timestamp,
     next_row: Option<ExpiryRow>,
 }
 
@@ -33,7 +35,7 @@ pub(super) struct SweepStep {
 }
 
 enum RowState {
-    /// The memory is deleted, erased or in another shard, or has a later expiry or none.
+    /// The memory is deleted, erased, put again or in another shard, or has a later expiry or none.
     Obsolete,
     /// A version of the memory is header-only, and its successor has not arrived.
     Unknown,
@@ -41,8 +43,14 @@ enum RowState {
 }
 
 impl Sweep {
-    pub fn new(bound: ExpiryBound, request_count: u64) -> Self {
-        Self { bound, request_count, next_row: None }
+    pub fn new(bound: ExpiryBound, request_count: u64, started_at: Timestamp) -> Self {
+        Self { bound, request_count, started_at, next_row: None }
+    }
+
+    /// Whether an entry that was applied after the start of this sweep has expired at `date`.
+    pub fn has_later_row(&self, snapshot: &Snapshot, date: DateTime) -> StorageResult<bool> {
+        let bound = ExpiryBound { date, end: snapshot.log.end() };
+        Ok(snapshot.rows().scan_expiry_rows(bound, self.bound, None).next().transpose()?.is_some())
     }
 
     /// Examines the next rows that are not within `swept`, up to the first live memory that `permit`
@@ -94,7 +102,11 @@ impl Sweep {
         // An entry that keeps this expiry has a row of its own, which only a later sweep may reach.
         let may_have_expiry =
             |head: &Row| head.position == row.position() || head.position >= self.bound.end;
-        if !heads.winner().is_some_and(Row::has_content) || !heads.iter().any(may_have_expiry) {
+        // A later put is left to a later sweep. Otherwise frequent puts of one id would outdate
+        // every permit, and so block all later rows.
+        let is_due =
+            |winner: &Row| winner.has_content() && winner.version.generation <= self.started_at;
+        if !heads.winner().is_some_and(is_due) || !heads.iter().any(may_have_expiry) {
             return Ok(RowState::Obsolete);
         }
         let stored = heads.iter().filter(|head| snapshot.has_entry(head));
