@@ -255,12 +255,16 @@ async def test_concurrent_deletes_in_connected_regions_leave_no_stored_entity(
     assert not has_stored_entity(memories[0])
 
 
+@pytest.mark.parametrize("has_etag", [True, False])
 async def test_delete_during_a_removal_of_the_other_link_removes_entity(
-    memories, add_fact, monkeypatch
+    memories, add_fact, monkeypatch, has_etag
 ):
     memory = memories[0]
     first_id, second_id = (add_fact(memory, text) for text in ("In Oslo", "From Oslo"))
     assert has_stored_entity(memory)
+    if not has_etag:
+        # The removal after the last attempt has no ETag, and so is not planned again.
+        monkeypatch.setattr("recallstore.mem0._store.MAX_UPDATE_ATTEMPTS", 0)
 
     def delete_after_plan(entity, memory_id):
         operation = plan_link_removal(entity, memory_id)

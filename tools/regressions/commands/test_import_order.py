@@ -58,19 +58,19 @@ async def test_replacing_import_loses_to_an_update_of_the_embedding(tmp_path):
     embedding = [1.0] * DIMENSION
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
-        await client.commit_write(
-            local, "POST", "import", {"memories": [{"id": "m", "text": "first"}]}
-        )
+        line = {"id": "m", "text": "first", "metadata": {"number": 1}}
+        await client.commit_write(local, "POST", "import", {"memories": [line]})
         await cluster.wait_until_replicated()
         first = await client.get_memory(local, "m")
         with isolate_region(cluster, "r2"):
-            line = {"id": "m", "text": "second", "replaces": first["etag"]}
+            line |= {"text": "second", "metadata": {"number": 2}, "replaces": first["etag"]}
             await client.commit_write(remote, "POST", "import", {"memories": [line]})
             await client.patch_memory(local, "m", {"embedding": embedding}, if_match=first["etag"])
         await cluster.wait_until_replicated()
 
         memory = await client.get_memory(remote, "m?include_embedding=true")
         assert (memory["text"], memory["embedding"]) == ("first", embedding)
+        assert memory["metadata"] == {"number": 1}
         trace = await client.send_until_ok(remote, "GET", "memories/m/trace")
         assert trace["fields"]["text"] == {name: first[name] for name in ("origin", "sequence")}
         assert [each["fields"] for each in trace["conflicts"]] == [
