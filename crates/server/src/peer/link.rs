@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use recallstore_replica::{Channel, Host, Link, MAX_MESSAGE_BYTES, Message, Replica, Worker};
 use tokio::io::{AsyncBufReadExt, ReadHalf};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
 
@@ -15,6 +16,7 @@ use super::framing::read_message;
 use super::handshake::{Connection, PeerStream, Purpose, is_disconnection};
 use super::link_table::{OpenLink, PeerOutbox};
 use super::outbox::{LARGE_MESSAGE_BYTES, Outbox};
+use super::placement::{BACKLOG_BYTES, Placement};
 use super::stripes::StripeReceiver;
 use crate::host::ProcessHost;
 
@@ -30,7 +32,7 @@ static NEXT_LINK_ID: AtomicU64 = AtomicU64::new(1);
 
 /// Reports a link to the replica, and returns after it has been closed and reported as such.
 pub(super) async fn run_link(transport: &Transport, connections: [Connection; 2]) {
-    let Transport { replica, host, .. } = transport;
+    let Transport { replica, host, loops, .. } = transport;
     let link = Link { peer: connections[0].peer, id: NEXT_LINK_ID.fetch_add(1, Ordering::Relaxed) };
     let handshake_start = connections[0].handshake_start.min(connections[1].handshake_start);
     let (handshake_id, stripes) = (connections[0].link_id, StripeReceiver::new(IDLE_TIMEOUT));
@@ -41,12 +43,15 @@ pub(super) async fn run_link(transport: &Transport, connections: [Connection; 2]
         let (host, replica, stripes) = (host.clone(), replica.clone(), stripes.clone());
         let outbox = Arc::new(Outbox::new(writer, move || host.wake_worker(Worker::Ship)));
         outboxes.push((channel, outbox.clone()));
-        async move {
+        let (placement, queue) = (Placement::new(loops), outbox.clone());
+        let reader_placement = placement.clone();
+        let run_connection = async move {
             tokio::select! {
-                result = receive_messages(replica, link, channel, reader, &stripes) => result,
+                result = receive_messages(replica, link, channel, reader, &stripes, &reader_placement) => result,
                 result = outbox.run_task(KEEPALIVE_INTERVAL) => Ok(result?),
             }
-        }
+        };
+        async move { placement.run_task(run_connection, move || queue.count_queued_bytes()).await? }
     });
     let bulk = outboxes.iter().find(|(channel, _)| *channel == Channel::Bulk);
     let bulk = bulk.expect("the connections complement each other").1.clone();
@@ -140,11 +145,16 @@ async fn receive_messages(
     channel: Channel,
     mut reader: ReadHalf<PeerStream>,
     stripes: &StripeReceiver,
+    placement: &Placement,
 ) -> Result<()> {
+    let peer_runtime = Handle::current();
     let mut in_progress: Option<JoinHandle<Result<()>>> = None;
     loop {
         let previous = in_progress.take();
-        let report_progress = || replica.peer_path().handle_partial_message(link, channel);
+        let report_progress = || {
+            placement.record_backlog();
+            replica.peer_path().handle_partial_message(link, channel);
+        };
         let read = read_message(&mut reader, MAX_MESSAGE_BYTES, IDLE_TIMEOUT, report_progress);
         let read = async { stripes.resolve_message(read.await?).await };
         let (bytes, ()) = tokio::try_join!(
@@ -154,13 +164,16 @@ async fn receive_messages(
         if bytes.is_empty() {
             continue;
         }
+        if bytes.len() >= BACKLOG_BYTES {
+            placement.record_backlog();
+        }
         let (is_large, replica) = (bytes.len() >= LARGE_MESSAGE_BYTES, replica.clone());
         let deliver_message = move || {
             replica.peer_path().handle_message(link, Message::decode(bytes)?);
             Ok(())
         };
         if is_large {
-            in_progress = Some(tokio::task::spawn_blocking(deliver_message));
+            in_progress = Some(peer_runtime.spawn_blocking(deliver_message));
             tokio::task::yield_now().await;
         } else {
             deliver_message()?;
