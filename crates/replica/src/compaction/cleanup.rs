@@ -251,6 +251,9 @@ impl Compactor {
 
     fn record_cleanup_progress(&self, cleanup: &Cleanup) -> StorageResult<bool> {
         let values = [cleanup.shard_depth as u64, cleanup.next_segment.0, cleanup.next_row_run.0];
+        // A power loss could otherwise bring a replaced segment back, which a start uses if its
+        // rewrite is unreadable.
+        self.volume.disk.sync_directory(Directory::Log)?;
         CLEANUP_MARKER.write_values(&self.volume, values).map(|()| true)
     }
 

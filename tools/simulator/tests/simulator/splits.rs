@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use recallstore_model::{ErrorCode, ShardId, SplitPhase, SplitRequest};
 use recallstore_replica::{Directory, Readiness, Worker};
-use recallstore_simulator::{Crash, Image, MemberRequest, Parameters, Simulation};
+use recallstore_simulator::{Corruption, Crash, Image, MemberRequest, Parameters, Simulation};
 
 use crate::losses::WIPE_AND_RESTART;
 use crate::{SECOND, UNTIL_HEALED, put_memories};
@@ -386,6 +386,32 @@ fn a_cleanup_ends_wherever_the_last_write_falls() {
         cluster.set_assistant(LOWER);
         put_memories(&mut cluster, 0, write_count);
         run_until_phase(&mut cluster, 0, SplitPhase::Complete);
+    }
+}
+
+/// A power loss kept the cleanup's progress and undid the removal of a segment. The start then used
+/// that segment instead of its unreadable rewrite.
+#[test]
+fn a_segment_that_returns_after_a_power_loss_is_cleaned_again() {
+    for seed in 0..30 {
+        let mut parameters = Parameters::for_script(&[4]);
+        (parameters.has_splits, parameters.seed) = (true, seed);
+        let mut cluster = Simulation::new(parameters);
+        cluster.wait_for_convergence();
+        put_memories(&mut cluster, 0, 30);
+        cluster.propose_split(0, "m").unwrap();
+        let has_progress = |name: &String| name.ends_with(".cleaned");
+        while !cluster.list_files(0, Directory::Log).iter().any(has_progress) {
+            cluster.run_for(Duration::from_micros(50));
+        }
+        cluster.crash_process(0, Crash::PowerLoss);
+        // Only the name of a rewritten segment has four numbers.
+        let is_rewrite = |name: &String| name.ends_with(".log") && name.matches('-').count() == 3;
+        if let Some(index) = cluster.list_files(0, Directory::Log).iter().position(is_rewrite) {
+            cluster.corrupt_file(0, Directory::Log, index, -1, Corruption::ReadError);
+        }
+        cluster.start_process(0);
+        cluster.check_recovery();
     }
 }
 
