@@ -45,3 +45,21 @@ A source with spare capacity is not slowed: a heal of 600,000 entries across 80 
 
 On twelve machines, the links were up 1 to 2 s after the heal, and the next second carried only 17,000 entries. The kernel repeats a lost SYN after 1 s, so a connector now starts another attempt every 250 ms.
 By arithmetic that saves 0.35 s on average; the test proxy drops no SYN, so it was not measured. The handshake's three round trips, the stripes' measurement and their own handshakes remain, about 0.9 s across 80 ms.
+
+## The windows of a small budget
+
+With `memory_budget_mb = 256`, a tester's heals had opened no stripes. **The budget was only half of the cause.** A stream got the large shared window only while its replica lacked over 100,000 entries, and otherwise 4 MiB, which fit in one socket's buffer.
+So a heal of fewer and larger entries ran at 50 MB/s for each origin, as did the end of every heal. Now each stream that lacks over 20,000 entries shares the large window, and an entry counts once for each 2 KiB.
+
+```sh
+recallstore-bench catch-up --round-trip-ms 80 --regions 2 --memory-limit-mb 608 --other-regions-directory /dev/shm \
+    --backlog 500000 --link-mb-per-second 150    # or --backlog 80000 --dimension 1536
+```
+
+| A budget of 256 MiB; one run each, without LTO | 0.4.0 | Before | Now |
+|---|---:|---:|---:|
+| 80,000 entries of 6.5 KB on an unlimited link, s | 8.0 | 8.2 | 3.6 |
+| 500,000 entries on a link of 150 MB/s, s | 12.7 | 8.9 | 7.9 |
+| The share of that link, from the heal to the last entry | 51% | 72% | 81% |
+
+No operation failed, and no answer was wrong. A heal of 3 million entries of 1.1 KB with a budget of 610 MiB ran at 109,000 a second on both receivers, which shared one disk with other work. Its disk's limit was not measured.

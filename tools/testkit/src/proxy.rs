@@ -20,8 +20,10 @@ const CHUNK_BYTES: usize = 256 << 10;
 /// The bytes on their way in one direction. With Linux's default send buffer, a TCP connection
 /// carries twice as many in each round trip.
 const WINDOW_BYTES: usize = 2 << 20;
-/// Connections take turns on a shared link after this many bytes.
-const LINK_PACKET_BYTES: usize = 16 << 10;
+/// Connections take turns on a shared link after at least this many bytes.
+const MIN_LINK_PACKET_BYTES: usize = 16 << 10;
+/// A packet takes several ticks of tokio's timer, or the timer would limit a fast link.
+const MAX_LINK_PACKETS_PER_SECOND: u64 = 500;
 
 /// A link of limited bandwidth that several connections share.
 pub(crate) struct SharedLink {
@@ -32,6 +34,10 @@ pub(crate) struct SharedLink {
 impl SharedLink {
     pub fn new(bytes_per_second: u64) -> Self {
         Self { bytes_per_second, busy_until: Instant::now().into() }
+    }
+
+    fn get_packet_bytes(&self) -> usize {
+        MIN_LINK_PACKET_BYTES.max((self.bytes_per_second / MAX_LINK_PACKETS_PER_SECOND) as usize)
     }
 
     /// Queues `byte_count` bytes, and returns the time at which they have crossed the link.
@@ -152,7 +158,8 @@ impl Shared {
                 if !delay.is_zero() {
                     tokio::time::sleep_until(arrival + delay).await;
                 }
-                let packet_bytes = if link.is_some() { LINK_PACKET_BYTES } else { chunk.len() };
+                let packet_bytes =
+                    link.as_ref().map_or(chunk.len(), |link| link.get_packet_bytes());
                 for packet in chunk.chunks(packet_bytes) {
                     if let Some(link) = &link {
                         tokio::time::sleep_until(link.enqueue_bytes(packet.len())).await;

@@ -7,7 +7,7 @@ use recallstore_model::{Origin, Sequence};
 use super::frame_cache::FrameSpan;
 use super::relay_monitor::{RelayMonitor, StreamSample};
 use super::stall::StallTimer;
-use super::windows::{MAX_URGENT_ENTRY_COUNT, StreamDemand};
+use super::windows::{MAX_URGENT_ENTRY_COUNT, StreamDemand, weigh_entries};
 use crate::effects::Effects;
 use crate::message::{Link, Message, Stream};
 use crate::table::ReplicaTable;
@@ -29,6 +29,8 @@ pub(crate) struct Inbound {
     /// The last accepted sequence that came from a peer, and not from a salvage file.
     received: Sequence,
     accepted_bytes: u64,
+    /// The mean size of the entries in the last accepted span.
+    entry_bytes: u64,
     queued_bytes: u64,
     window_bytes: u64,
     subscription: Option<Subscription>,
@@ -64,6 +66,7 @@ impl Inbound {
             accepted: durable,
             received: Sequence(0),
             accepted_bytes: 0,
+            entry_bytes: 0,
             queued_bytes: 0,
             window_bytes,
             subscription: None,
@@ -126,6 +129,7 @@ impl Inbound {
                 self.received = span.last();
             }
             self.accepted_bytes += span.byte_count();
+            self.entry_bytes = span.byte_count() / (span.last().0 - span.first().0 + 1);
             self.queued_bytes += span.byte_count();
             self.stall = StallTimer::default();
         }
@@ -318,9 +322,10 @@ impl Inbound {
 
     pub fn measure_demand(&self, table: &ReplicaTable) -> StreamDemand {
         let incarnation = self.origin.incarnation;
+        let missing_count = (table.find_offered_sequence(incarnation).0)
+            .saturating_sub(table.durable().get(incarnation).0);
         StreamDemand {
-            missing_count: (table.find_offered_sequence(incarnation).0)
-                .saturating_sub(table.durable().get(incarnation).0),
+            missing_count: weigh_entries(missing_count, self.entry_bytes),
             queued_bytes: self.queued_bytes,
             is_source_in_region: self
                 .find_source_peer(table)

@@ -1,6 +1,6 @@
 //! Sizes the window of each inbound stream: its bytes in flight or waiting for a commit.
 //!
-//! During a bulk catch-up the lagging streams share one pool, so that one origin can fill a long
+//! The streams with a backlog share one pool, so that one origin can fill a long
 //! link and many cannot exhaust the memory (journal/striped-catch-up.md).
 
 use crate::config::ProtocolSettings;
@@ -16,15 +16,22 @@ const EXCESS_FACTOR: u64 = 2;
 const REGIONAL_POOL_BYTES: u64 = 2 * USEFUL_QUEUE_BYTES;
 /// A stream with a small share still gets messages of the full size.
 const MIN_WINDOW_BYTES: u64 = 2 << 20;
+/// The size of an entry with the default dimension, for which the thresholds in entries are meant.
+const USUAL_ENTRY_BYTES: u64 = 2048;
 
 pub(crate) struct StreamDemand {
-    /// The entries that a peer holds and this replica has not committed.
+    /// The entries that a peer holds and this replica has not committed, from `weigh_entries`.
     pub missing_count: u64,
     pub queued_bytes: u64,
     pub is_source_in_region: bool,
 }
 
-/// Returns the window of each of `streams` during a bulk catch-up.
+/// Counts an entry of `entry_bytes` as several if it has a multiple of the usual size.
+pub(crate) fn weigh_entries(entry_count: u64, entry_bytes: u64) -> u64 {
+    entry_count.saturating_mul((entry_bytes / USUAL_ENTRY_BYTES).max(1))
+}
+
+/// Returns the window of each of `streams`.
 pub(crate) fn divide_windows(streams: &[StreamDemand], settings: &ProtocolSettings) -> Vec<u64> {
     let ProtocolSettings { stream_window_bytes, replay_window_bytes, .. } = *settings;
     let total_count: f64 = streams.iter().map(|stream| stream.missing_count as f64).sum();
@@ -67,6 +74,18 @@ mod tests {
         for stream_count in [1, 4, 8] {
             assert_eq!(sum_windows(stream_count, 0, false), 122);
             assert_eq!(sum_windows(stream_count, 0, true), 32);
+        }
+    }
+
+    #[test]
+    fn a_few_large_entries_get_the_pool_of_a_backlog() {
+        let settings =
+            ProtocolSettings { replay_window_bytes: 24 << 20, ..ProtocolSettings::default() };
+        for (entry_bytes, expected_mib) in [(0, 8), (2000, 8), (60_000, 32)] {
+            let missing_count = weigh_entries(5000, entry_bytes);
+            let stream =
+                StreamDemand { missing_count, queued_bytes: 0, is_source_in_region: false };
+            assert_eq!(divide_windows(&[stream], &settings), [expected_mib << 20]);
         }
     }
 
