@@ -9,6 +9,9 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use crate::frame::{LENGTH_BYTES, MAX_FRAME_BYTES, build_protocol_error};
 
 const INITIAL_READ_BYTES: usize = 16 << 10;
+/// A write buffer returns to this size after a batch that fits in it. Otherwise each of a thousand
+/// mostly idle connections would keep two buffers of its largest response.
+const IDLE_WRITE_BYTES: usize = 8 << 10;
 
 /// Its buffer grows only for a frame that does not fit.
 #[derive(Default)]
@@ -92,8 +95,9 @@ impl FrameWriter {
             }
         }
         ready!(Pin::new(stream).poll_flush(context))?;
+        let is_small = self.batch.len() <= IDLE_WRITE_BYTES;
         self.batch.clear();
-        self.batch.shrink_to(MAX_FRAME_BYTES);
+        self.batch.shrink_to(if is_small { IDLE_WRITE_BYTES } else { MAX_FRAME_BYTES });
         self.written_bytes = 0;
         Poll::Ready(Ok(()))
     }
@@ -104,6 +108,18 @@ mod tests {
     use std::task::Waker;
 
     use super::*;
+
+    #[test]
+    fn a_small_batch_frees_the_buffer_of_a_large_one() {
+        let (mut writer, mut frames) = (FrameWriter::default(), Vec::new());
+        for byte_count in [30_000, 30_000, 100, 100] {
+            frames.resize(byte_count, 0);
+            writer.start_batch(&mut frames);
+            let context = &mut Context::from_waker(Waker::noop());
+            assert!(writer.poll_flush(context, &mut tokio::io::sink()).is_ready());
+        }
+        assert_eq!([writer.batch.capacity(), frames.capacity()], [IDLE_WRITE_BYTES; 2]);
+    }
 
     #[test]
     fn frames_are_the_same_however_the_reads_divide_them() {
