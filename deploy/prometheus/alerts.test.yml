@@ -113,6 +113,20 @@ tests:
               summary: The last checkpoint is 11d 0h 0m 0s old, so no further tombstones expire.
               runbook: docs/runbooks.md#tombstones-that-do-not-expire
 
+  - name: a stalled expiry fires after an hour, and a usual lag does not
+    interval: 1m
+    input_series:
+      - { series: 'recallstore_expiry_lag_seconds{instance="stalled"}', values: "0+60x120" }
+      - { series: 'recallstore_expiry_lag_seconds{instance="normal"}', values: "2x120" }
+    alert_rule_test:
+      - alertname: RecallstoreExpiryStalled
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: { instance: stalled, severity: warning }
+            exp_annotations:
+              summary: A memory expired 2h 0m 0s ago, and is hidden but not deleted.
+              runbook: docs/guarantees.md#expiry
+
   - name: id memory fires near its limit or three days before it, and not for a steady or a new store
     interval: 1m
     input_series:

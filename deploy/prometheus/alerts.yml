@@ -67,6 +67,14 @@ groups:
           summary: The last checkpoint is {{ $value | humanizeDuration }} old, so no further tombstones expire.
           runbook: docs/runbooks.md#tombstones-that-do-not-expire
 
+      - alert: RecallstoreExpiryStalled
+        expr: recallstore_expiry_lag_seconds > 3600
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: A memory expired {{ $value | humanizeDuration }} ago, and is hidden but not deleted.
+          runbook: docs/guarantees.md#expiry
+
       - alert: RecallstoreMemoryAboveBudget
         # Unless memory_budget_mb is set, the cache may grow beyond its two thirds of the budget.
         expr: >-
