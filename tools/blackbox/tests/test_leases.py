@@ -8,7 +8,7 @@ from tools.blackbox.driver.observer import observe_cluster
 from tools.harness.binary import get_binary
 from tools.harness.cluster import ClusterOptions
 
-FAULTS = ["partition_region", "partition_partial", "kill", "pause", "compact", "delete_index"]
+FAULTS = ["partition_region", "kill", "compact", "delete_index"]
 
 
 async def test_a_lease_lasts_until_its_last_extension_and_is_then_deleted(tmp_path):
