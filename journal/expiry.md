@@ -44,5 +44,5 @@ The delete is therefore old from the start. A repeat of the add that created the
 
 ## Tests
 
-The simulator's model has the field, and its checker `x1_expiry` judges each delete by the true time and the members' clock errors. The seeds found that a requested purge waited without end for a slow clock.
+The simulator's model has the field, and its checker `x1_expiry` judges each delete by the true time and the members' clock errors. The seeds found that a requested purge waited without end for a slow clock, or in a cut-off region. It now gives up after 10 s and says so in the status.
 The general black-box history does not model expiry. A separate check extends leases just in time under the same faults, and needs no history because their expiries only grow.

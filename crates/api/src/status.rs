@@ -46,6 +46,9 @@ pub struct StatusResponse {
     pub peers: Vec<PeerStatus>,
     pub rebuild: Option<Progress>,
     pub compaction: Option<Progress>,
+    /// Whether the last requested compaction has left expired memories that could not be deleted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub expired_content_remains: bool,
     pub index: IndexStatus,
     pub counters: Counters,
 }

@@ -13,9 +13,6 @@ from tools.regressions.expiry.support import (
 from tools.regressions.partitions import partition_regions, wait_for_later_time
 from tools.regressions.support import ApiClient, purge_replicas, run_cli, run_cluster
 
-# Three of the replicas' sweeps.
-SWEEPS_DURATION_S = 3
-
 
 async def test_an_extension_and_a_put_survive_the_expiry_in_another_region(tmp_path):
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
@@ -32,8 +29,13 @@ async def test_an_extension_and_a_put_survive_the_expiry_in_another_region(tmp_p
             await client.commit_batch(sweeper, [update])
             await sleep_past(expires_at)
             await client.put_memory(remote, "renewed", "white tea")
-            await asyncio.sleep(SWEEPS_DURATION_S)
             assert await client.list_ids(sweeper) == []
+            purge = await run_cli(cluster, sweeper, "compact")
+            assert purge.returncode == 0, purge
+            status = await cluster.wait_for_status(
+                sweeper, "purge", lambda each: not each["compaction"]
+            )
+            assert status["expired_content_remains"]
         await wait_until_deleted(client, sweeper, "expired")
         await purge_replicas(cluster)
         for replica in cluster.replicas:
@@ -88,10 +90,11 @@ async def test_one_correct_clock_prevents_an_early_delete(tmp_path):
         await cluster.restart_with_clocks(fast, 3600)
         await cluster.wait_until_connected()
         # A sweep then waits at "later", whose time only the fast clocks have reached.
-        await asyncio.sleep(SWEEPS_DURATION_S)
+        await asyncio.sleep(3)
         await put_expiring(client, correct, "expired", format_expiry(-1))
         await wait_until_deleted(client, correct, "expired")
-        await asyncio.sleep(SWEEPS_DURATION_S)
+        purge = await run_cli(cluster, correct, "compact", "--wait")
+        assert "keeps expired memories" in purge.stderr, purge
         assert (await fetch_trace(client, correct, "later"))["current"]["op"] == "put"
         await cluster.restart_with_clocks(fast, 0)
         for replica in cluster.replicas:

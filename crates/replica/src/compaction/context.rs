@@ -6,15 +6,6 @@ use recallstore_storage::{StorageError, StorageResult};
 use super::dead_versions::GarbagePolicy;
 use super::merging::{MergePass, MergeWrite};
 
-/// The progress of the sweep for expired memories that a purge has requested.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum SweepStatus {
-    Finished,
-    Running,
-    /// It makes no progress, as while a member is unreachable.
-    Blocked,
-}
-
 /// The state of the cluster and of the repairs, and the effects that a step can have on them.
 pub(crate) trait CompactionContext {
     fn read_version_clock(&self) -> Timestamp;
@@ -30,8 +21,8 @@ pub(crate) trait CompactionContext {
     fn has_quarantined_files(&self) -> bool;
     /// Whether this process has looked in its log for the entries of every known loss.
     fn has_checked_all_losses(&self) -> bool;
-    /// Says whether the memories are deleted that had expired when a purge was last requested.
-    fn get_sweep_status(&self) -> SweepStatus;
+    /// Returns whether a requested purge need no longer wait for the deletes of expired memories.
+    fn poll_requested_sweep(&self) -> bool;
     /// Makes the scrub worker remove the content that `policy` allows from the salvage files.
     fn request_salvage_purge(&self, policy: GarbagePolicy);
     /// Submits one merging update of `pass`. The pass repeats it unless it finishes.

@@ -10,7 +10,7 @@ use recallstore_model::{LogPosition, Timestamp};
 use recallstore_storage::StorageResult;
 
 use super::Compactor;
-use super::context::{CompactionContext, SweepStatus};
+use super::context::CompactionContext;
 use super::merging::MergePass;
 use super::pass::PassRunner;
 use super::purge_request::{Purge, PurgeCause};
@@ -173,12 +173,11 @@ impl Compactor {
         let (has_advanced, has_obstacle) = match &mut pending.stage {
             Stage::Merging(pass) if pass.is_finished() => {
                 // A request also covers the memories that have expired.
-                let status = pass.is_requested.then(|| context.get_sweep_status());
-                if status.is_none_or(|status| status == SweepStatus::Finished) {
+                if !pass.is_requested || context.poll_requested_sweep() {
                     self.enter_rewriting_stage(context, pending);
                     return true;
                 }
-                (false, status == Some(SweepStatus::Blocked))
+                (false, false)
             }
             Stage::Merging(pass) => {
                 let result = self.advance_merge_pass(context, pass);

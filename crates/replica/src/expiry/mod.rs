@@ -19,7 +19,6 @@ use recallstore_storage::{ExecutionMode, ExpiryBound, StorageResult};
 
 use self::permit::{DeletePermit, PermitRequest};
 use self::sweep::{Sweep, SweepStep};
-use crate::compaction::context::SweepStatus;
 use crate::components::Components;
 use crate::shared_core::SharedCore;
 use crate::store::Store;
@@ -31,10 +30,8 @@ use crate::{
 
 /// The least time between the starts of two sweeps, unless a purge requests one.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-/// A requested sweep counts as blocked after this long without progress.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
-/// A requested sweep omits a memory whose expiry a member's clock needs longer than this to reach.
-const MAX_AWAITED_SKEW: Duration = Duration::from_secs(3);
+/// A purge stops waiting for its sweep after this long without progress.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most memories that one write deletes.
 const MAX_WRITE_MEMORY_COUNT: usize = 1000;
 
@@ -67,6 +64,8 @@ struct SweepReport {
     request_count: u64,
     /// The value of `request_count` at the start of the last finished sweep.
     served_request_count: u64,
+    /// Whether the purge of the last request has stopped waiting for its sweep.
+    is_request_abandoned: bool,
     /// The monotonic time of the last request or progress.
     progress_at: Duration,
     /// The expiry of the live memory at which the sweep waits.
@@ -86,6 +85,8 @@ pub struct ExpiryStatus {
     pub lag: Duration,
     /// The expired memories that this process has deleted.
     pub deleted_count: u64,
+    /// Whether the last requested purge has left memories that had expired.
+    pub is_purge_incomplete: bool,
 }
 
 impl ExpirySweeper {
@@ -107,25 +108,29 @@ impl ExpirySweeper {
     pub fn request_sweep(&self) {
         let report = &mut *self.report.lock();
         report.request_count += 1;
+        report.is_request_abandoned = false;
         report.progress_at = self.host.get_monotonic_time();
     }
 
-    pub fn get_requested_status(&self) -> SweepStatus {
+    /// Returns whether the requested sweep has finished, or is abandoned because a member is
+    /// unreachable or has a slow clock. The erasure of dead content must not depend on those.
+    pub fn poll_requested_sweep(&self) -> bool {
         let has_rows = self.store.borrow_snapshot().rows().has_expiry_rows();
-        let report = &*self.report.lock();
-        if !has_rows || report.served_request_count == report.request_count {
-            SweepStatus::Finished
-        } else if self.host.get_monotonic_time() < report.progress_at + PROGRESS_TIMEOUT {
-            SweepStatus::Running
-        } else {
-            SweepStatus::Blocked
+        let report = &mut *self.report.lock();
+        let is_finished = !has_rows || report.served_request_count == report.request_count;
+        if !is_finished && self.host.get_monotonic_time() >= report.progress_at + PROGRESS_TIMEOUT {
+            tracing::debug!("a purge omits the expired memories that are not deleted");
+            report.is_request_abandoned = true;
         }
+        is_finished || report.is_request_abandoned
     }
 
     pub fn get_status(&self) -> ExpiryStatus {
         let date = self.clocks.get_date();
-        let oldest_expiry = self.report.lock().oldest_expiry.unwrap_or(date);
+        let report = &*self.report.lock();
+        let oldest_expiry = report.oldest_expiry.unwrap_or(date);
         ExpiryStatus {
+            is_purge_incomplete: report.is_request_abandoned,
             lag: Duration::from_micros(date.0.saturating_sub(oldest_expiry.0).max(0) as u64),
             deleted_count: self.writes.deleted_count.load(Ordering::Relaxed),
         }
@@ -144,8 +149,7 @@ impl ExpirySweeper {
         };
         let (date, snapshot) = (self.clocks.get_date(), self.store.load_snapshot());
         // After the clock was set back, the sweep would wait for memories that have not expired.
-        // A sweep that waits would also never serve a later request.
-        state.sweep.take_if(|sweep| sweep.bound.date > date || sweep.request_count < request_count);
+        state.sweep.take_if(|sweep| sweep.bound.date > date);
         if state.sweep.is_none() && (now >= state.next_sweep_at || is_requested) {
             let bound = ExpiryBound { date, end: snapshot.log.end() };
             state.sweep = Some(Sweep::new(bound, request_count, self.clocks.read_version_clock()));
@@ -171,7 +175,7 @@ impl ExpirySweeper {
         if let Some(permit) = permit.filter(|_| !deletable.is_empty()) {
             self.submit_deletes(write_path, deletable, permit);
         } else if let Some(expires_at) = oldest_expiry {
-            let (earliest_time, is_connected) = self.core.update(|core, _| {
+            let earliest_date = self.core.update(|core, _| {
                 let replicator = &mut core.replicator;
                 if self.is_first_ready_member(replicator) {
                     state.permit_request.start_request(
@@ -180,14 +184,10 @@ impl ExpirySweeper {
                         expires_at,
                     );
                 }
-                (replicator.find_earliest_wall_time(), replicator.find_process_digest().is_some())
+                DateTime::from(replicator.find_earliest_wall_time())
             });
-            // A purge must not wait for a wrong clock.
-            if is_connected && DateTime::from(earliest_time + MAX_AWAITED_SKEW) < expires_at {
-                self.report.lock().served_request_count = sweep.request_count;
-            }
-            // Neither must the memories that were written since, and have expired by every clock.
-            let earliest_date = DateTime::from(earliest_time);
+            // A wrong clock can prolong this wait without bound, so it must not delay the memories
+            // that were written since, and that have expired by every clock.
             if earliest_date < expires_at && now >= state.next_sweep_at {
                 state.next_sweep_at = now + SWEEP_INTERVAL;
                 if sweep.has_later_row(&snapshot, earliest_date)? {

@@ -10,7 +10,6 @@ use recallstore_replication::Replicator;
 use recallstore_storage::{ExecutionMode, LogWriter, RowKey, StorageError, StorageResult};
 
 use crate::compaction::context::CompactionContext;
-use crate::compaction::context::SweepStatus;
 use crate::compaction::dead_versions::GarbagePolicy;
 use crate::compaction::merging::{MergePass, MergeWrite};
 use crate::error::Failure;
@@ -133,8 +132,8 @@ impl CompactionContext for Replica {
         self.repairer.has_checked_all_losses(&self.store.load_snapshot())
     }
 
-    fn get_sweep_status(&self) -> SweepStatus {
-        self.sweeper.get_requested_status()
+    fn poll_requested_sweep(&self) -> bool {
+        self.sweeper.poll_requested_sweep()
     }
 
     fn request_salvage_purge(&self, policy: GarbagePolicy) {

@@ -116,6 +116,8 @@ impl StatusHandler {
             peers: status.peers.into_iter().map(convert_peer).collect(),
             rebuild: status.rebuild.map(convert_progress),
             compaction: status.compaction.map(convert_progress),
+            // Read after `status`, so a compaction that has ended there has set it.
+            expired_content_remains: self.replica.get_expiry_status().is_purge_incomplete,
             index: api::IndexStatus {
                 backlog: index.backlog,
                 unflushed_bytes: index.unflushed_bytes,
