@@ -177,6 +177,7 @@ fn replica_that_refuses_requests_names_the_cause_in_its_status_errors_and_log() 
     replica.start();
     let cause = "is catching up, and needs a connection to all members";
     wait_until("the log has the cause", || replica.read_output().contains(cause));
+    wait_until("the replica listens", || replica.build_route("GET /healthz").try_send().is_ok());
     wait_until("the status has the cause", || {
         replica.get_status()["refusal_cause"].as_str().unwrap().contains(cause)
     });
