@@ -126,7 +126,9 @@ def attribute_commits(
     commits: list[Commit], attempts: AttemptIndex, entries: dict[EntryId, Entry], clocks: Clocks
 ) -> list[Commit]:
     """Returns the commits that no attempt explains."""
-    candidates = [rank_candidates(each, attempts.find_candidates(each), clocks) for each in commits]
+    candidates = [
+        rank_candidates(each, attempts.find_candidates(each), entries, clocks) for each in commits
+    ]
     matching: dict[Attempt, int] = {}
 
     def find_augmenting_path(index: int, visited: set[Attempt]) -> bool:
@@ -155,8 +157,20 @@ def attribute_commits(
     return unexplained
 
 
-def rank_candidates(commit: Commit, candidates: list[Attempt], clocks: Clocks) -> list[Attempt]:
-    """The most likely attempt has the logged values, and was sent nearest to the commit."""
+def rank_candidates(
+    commit: Commit, candidates: list[Attempt], entries: dict[EntryId, Entry], clocks: Clocks
+) -> list[Attempt]:
+    """The most likely attempt has no ETag of another generation, has the logged values, and was
+    sent nearest to the commit.
+    """
+
+    def names_other_generation(attempt: Attempt) -> bool:
+        base = entries.get(tuple(attempt.fields.get("base", ())))
+        return (
+            base is not None
+            and commit[0].op == "update"
+            and base.version[0] != commit[0].version[0]
+        )
 
     def measure_distance(attempt: Attempt) -> int:
         times = clocks.get_version_times(attempt.replica, attempt.start, attempt.start)
@@ -165,6 +179,7 @@ def rank_candidates(commit: Commit, candidates: list[Attempt], clocks: Clocks) -
     return sorted(
         candidates,
         key=lambda each: (
+            names_other_generation(each),
             -sum(map(has_logged_values, commit, each.fields["operations"])),
             each.fields.get("timestamp") != commit[0].timestamp,
             measure_distance(each),
