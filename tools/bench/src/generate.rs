@@ -12,7 +12,6 @@ use serde_json::json;
 use crate::cpu::CpuMeter;
 use crate::driver::{RecallstoreDriver, RecallstoreTarget, wait_until_ready};
 use crate::fraction::parse_fraction;
-use crate::loader::wait_until_converged;
 use crate::main_job::send_traffic;
 use crate::open_loop::Schedule;
 use crate::options::CommonOptions;
@@ -106,7 +105,7 @@ pub fn run_generator(
         "attempts": build_counter_timeline(threads.iter().map(|thread| &*thread.counters)),
     });
     println!("{timeline}");
-    wait_until_converged(target)?;
+    run_on_threads(target, 1, |_, driver| async move { driver.wait_for_all_members().await })?;
     println!("{}", json!({"convergence_seconds": end.elapsed().as_secs_f64()}));
     let mut verification = recorder.verify_searches();
     verification.merge_from(probe_members(target, &recorder)?);

@@ -24,28 +24,47 @@ pub async fn wait_until_ready(
         .await
 }
 
-/// Waits until each member has published all that any member of its shard holds now.
-pub(super) async fn wait_for_all_shards(shards: Vec<Vec<ReplicaClient>>) -> Result<()> {
-    try_join_all(shards.iter().map(|members| wait_for_shard(members))).await.map(drop)
+/// Waits until each member that answers has published all that any such member of its shard holds
+/// now. A stopped or paused replica catches up before it answers again.
+pub(super) async fn wait_for_running_members(shards: Vec<Vec<ReplicaClient>>) -> Result<()> {
+    try_join_all(shards.into_iter().map(|members| async move {
+        let results = join_all(members.iter().map(ReplicaClient::get_status)).await;
+        let (mut running, mut statuses) = (Vec::new(), Vec::new());
+        for (member, result) in members.into_iter().zip(results) {
+            match result {
+                Ok(status) => {
+                    running.push(member);
+                    statuses.push(status);
+                }
+                Err(error) => eprintln!("warning: not waiting for {}: {error}", member.url()),
+            }
+        }
+        wait_for_durable_entries(&running, &statuses).await
+    }))
+    .await
+    .map(drop)
 }
 
-async fn wait_for_shard(members: &[ReplicaClient]) -> Result<()> {
-    let results = join_all(members.iter().map(ReplicaClient::get_status)).await;
-    let (mut running, mut positions) = (Vec::new(), Vec::new());
-    for (member, result) in members.iter().zip(results) {
-        match result {
-            Ok(status) => {
-                positions.extend(status.durable.0);
-                running.push(member);
-            }
-            // A stopped or paused replica catches up before it answers again.
-            Err(error) => eprintln!("warning: not waiting for {}: {error}", member.url()),
-        }
-    }
+/// Waits until every member is ready, and has published all that any member of its shard holds
+/// then. A member behind a partition still answers searches, so none may be skipped before a probe.
+pub(super) async fn wait_for_all_members(shards: Vec<Vec<ReplicaClient>>) -> Result<()> {
+    try_join_all(shards.iter().map(|members| async move {
+        wait_for_durable_entries(members, &wait_until_ready(members.iter().cloned()).await?).await
+    }))
+    .await
+    .map(drop)
+}
+
+/// Waits until each of `members` has published every entry that is durable in one of `statuses`.
+async fn wait_for_durable_entries(
+    members: &[ReplicaClient],
+    statuses: &[StatusResponse],
+) -> Result<()> {
     let has_all = |status: &StatusResponse| {
-        positions.iter().all(|(origin, last)| status.watermark.get(*origin) >= Some(*last))
+        let mut positions = statuses.iter().flat_map(|each| &each.durable.0);
+        positions.all(|(origin, last)| status.watermark.get(*origin) >= Some(*last))
     };
-    let waits = running.into_iter().map(|member| poll_status(member, "still lags", has_all));
+    let waits = members.iter().map(|member| poll_status(member, "still lags", has_all));
     try_join_all(waits).await.map(drop)
 }
 

@@ -12,7 +12,7 @@ use serde_json::value::RawValue;
 
 use super::RecallstoreTarget;
 use super::client_pool::ClientPool;
-use super::convergence::wait_for_all_shards;
+use super::convergence::{wait_for_all_members, wait_for_running_members};
 use crate::driver::{
     Acknowledgement, Answer, Counters, Driver, Hit, OperationError, Position, Route, Write,
 };
@@ -30,6 +30,11 @@ impl RecallstoreDriver {
     /// Returns a session whose calls wait through overload and restarts.
     pub fn create_load_session(&self) -> Session {
         self.load_clients.get_client(0, 0).create_session()
+    }
+
+    /// Unlike [`Driver::wait_until_converged`], also waits for members that do not answer yet.
+    pub async fn wait_for_all_members(&self) -> Result<()> {
+        wait_for_all_members(self.target.list_replicas_by_shard().await?).await
     }
 }
 
@@ -55,7 +60,7 @@ impl Driver for RecallstoreDriver {
     }
 
     async fn wait_until_converged(&self) -> Result<()> {
-        wait_for_all_shards(self.target.list_replicas_by_shard().await?).await
+        wait_for_running_members(self.target.list_replicas_by_shard().await?).await
     }
 
     async fn search_memories(
