@@ -116,6 +116,7 @@ def print_summary(arguments: argparse.Namespace) -> None:
         tables = Tables(run, plan)
         tables.print_machines()
         tables.print_traffic(windows)
+        tables.print_steal_classes(windows)
         tables.print_phases(plan.faults + arguments.faults)
         tables.print_growth(read_growth_events(arguments.results))
         tables.print_incidents()
@@ -123,9 +124,11 @@ def print_summary(arguments: argparse.Namespace) -> None:
         run.print_timeline(arguments.timeline)
     for window in windows:
         run.print_window(window, arguments.by_replica)
-    run.print_verification()
-    if plan_file:
-        run.print_vector_id_checks(plan)
+    try:
+        run.print_verification()
+    finally:
+        if plan_file:
+            run.print_vector_id_checks(plan)
 
 
 def add_workload_options(parser: argparse.ArgumentParser, memory_limit_mb: int | None) -> None:

@@ -45,6 +45,16 @@ class Replica:
             (each["time"] for each in samples if each["ready"] and is_finished(each)), math.inf
         )
 
+    def find_exit_time(self, start_time: float) -> float:
+        """Returns the first sample from `start_time` on whose CPU time has restarted at 0."""
+        pairs = itertools.pairwise(self.select_progress(start_time, math.inf))
+        times = (
+            last["time"]
+            for first, last in pairs
+            if last.get("cpu_seconds", 0) < first.get("cpu_seconds", 0)
+        )
+        return next(times, math.inf)
+
     def measure_usage(self, start_time: float, end_time: float) -> collections.Counter[str]:
         """Returns the increases of the counters. Those of the process restart at 0 with it."""
         usage: dict[str, float] = collections.defaultdict(float)
@@ -222,7 +232,9 @@ def measure_recovery(fault: Fault, replicas: list[Replica], traffic_start_time: 
                 and not (fault.kind == "partition" and sample["unreachable_peer_count"])
             )
 
-        return replica.find_time(end_time, has_recovered)
+        # The sample of vector ids delays the kill, possibly beyond `end_time`.
+        exit_time = replica.find_exit_time(fault_time) if fault.kind == "delete-index" else 0
+        return replica.find_time(max(end_time, exit_time), has_recovered)
 
     affected = [replica for replica in replicas if fault.affects_member(replica.member)]
     times = [(replica, find_time(replica)) for replica in affected]

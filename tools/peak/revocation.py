@@ -9,12 +9,15 @@ from tools.peak.connection import ReplicaConnection, read_admin_key
 from tools.peak.phases import format_finish_seconds
 from tools.peak.plan import PLAN_FILE_NAME, Plan
 
-POLL_INTERVAL_SECONDS = 0.05
+POLL_INTERVAL_SECONDS = 0.1
 TIMEOUT_SECONDS = 60
 
 
 def measure_revocation(cluster: Path) -> None:
-    """The times are upper bounds, which include the poll interval and a round trip."""
+    """The times are upper bounds, because the polls start only after the acknowledgement.
+
+    Hundreds of polling threads would otherwise delay the revocation's own request by seconds.
+    """
     members, admin_key = Plan.load(cluster / PLAN_FILE_NAME).members, read_admin_key(cluster)
     urls = [members[0].url, *(member.url for member in members)]
     coordinator, *connections = (ReplicaConnection(url, cluster / "ca.crt", 10) for url in urls)
@@ -36,9 +39,9 @@ def measure_revocation(cluster: Path) -> None:
         if math.inf in list(executor.map(wait_for_status, connections, [200] * len(members))):
             raise SystemExit(f"a replica did not accept the new key within {TIMEOUT_SECONDS} s")
         start_time = time.time()
-        times = executor.map(wait_for_status, connections, [401] * len(members))
         coordinator.fetch_json("POST", f"/v1/keys/{key['id']}/revoke", admin_key, {"id": key["id"]})
         answer_seconds = time.time() - start_time
+        times = executor.map(wait_for_status, connections, [401] * len(members))
         seconds = [each - start_time for each in times]
     print(f"The revocation was acknowledged after {answer_seconds:.2f} s.")
     print("Half / 90% / all of the replicas refused it after", format_finish_seconds(seconds, 2))

@@ -85,7 +85,9 @@ class Run:
             examples = [
                 example for report in self.generators for example in report["wrong_examples"]
             ]
-            raise SystemExit("\n".join([f"{wrong_count} wrong answers, such as:", *examples[:10]]))
+            error_count = sum(each.get("unexpected_error_count", 0) for each in self.generators)
+            title = f"{wrong_count} wrong answers, of which {error_count} are unexpected errors:"
+            raise SystemExit("\n".join([title, *examples[:10]]))
 
     def print_vector_id_checks(self, plan: Plan) -> None:
         """Fails unless each deleted index was rebuilt, with its sampled vector ids unchanged."""

@@ -6,6 +6,7 @@ import math
 import statistics
 
 from tools.peak.caller_figures import Results, sum_results
+from tools.peak.generator_steal import classify_by_steal
 from tools.peak.phases import (
     PHASE_HEADER,
     Phase,
@@ -29,6 +30,13 @@ MIN_REQUEST_US, MIN_COPY_US, MIN_DEVICE_READ_US = 53, 3.2, 10
 AFTERMATH_SECONDS = 60
 WORST_WINDOW_SECONDS = 10
 LISTED_WARNING_COUNT = 8
+STEAL_HEADER = [
+    "Seconds",
+    "Cores stolen from the generator, at most",
+    "Operations",
+    "Search / write p99, ms",
+    "Failed or over 1 s",
+]
 AVAILABILITY_HEADER = [
     "Event",
     "Seconds",
@@ -142,6 +150,27 @@ class Tables:
             **format_attempts(run.generators, window),
             **format_resources(samples, max(writes.success_count, 1) / len(window)),
         }
+
+    def print_steal_classes(self, windows: list[range]) -> None:
+        """Shows how much of the callers' latency arises on the generators' own machines."""
+        rows = []
+        for window, classes in zip(
+            windows, classify_by_steal(self._run.generators, windows), strict=True
+        ):
+            operation_count = sum(each.count_operations() for each in classes.values())
+            for bound, each in sorted(classes.items()):
+                total = sum_results([each.searches, each.writes])
+                rows.append(
+                    [
+                        f"{window.start} to {window.stop}",
+                        f"{bound:g}" if bound < math.inf else "More",
+                        f"{each.count_operations() / max(operation_count, 1):.0%}",
+                        f"{each.searches.find_quantile_ms(0.99):.0f}"
+                        f" / {each.writes.find_quantile_ms(0.99):.0f}",
+                        format_share(total.count_slow(), total),
+                    ]
+                )
+        print_table(STEAL_HEADER, rows)
 
     def print_phases(self, faults: list[Fault]) -> None:
         run, replicas = self._run, self._replicas

@@ -127,7 +127,9 @@ impl<D: Driver> Recorder<D> {
             _ => self.run_write(driver, operation).await,
         };
         if let Err(OperationError::Unexpected(message)) = &result {
-            self.unexpected_errors.lock().record_wrong_answer(format!("{operation:?}: {message}"));
+            self.unexpected_errors
+                .lock()
+                .record_unexpected_error(format!("{operation:?}: {message}"));
         }
         result
     }

@@ -1,4 +1,7 @@
+import math
+
 from tools.peak.caller_figures import format_caller_figures, merge_timelines
+from tools.peak.generator_steal import classify_by_steal
 from tools.peak.replica_figures import sum_rates
 
 
@@ -23,3 +26,22 @@ def test_rates_sum_over_replicas_and_skip_a_restart():
         for values in ([0, 10, 20], [100, 110, 1])
     )
     assert sum_rates([steady, restarted])["cpu_seconds"] == 3
+
+
+def test_operations_are_classified_by_the_steal_of_their_generator():
+    fast = {"latency_counts": [[1000, 10]], "failure_counts": {}}
+    slow = {"latency_counts": [[2_000_000, 10]], "failure_counts": {}}
+    report = {
+        "start_time": 100,
+        "searches": {str(second): slow if second >= 5 else fast for second in range(10)},
+        "writes": {},
+        "usage": [
+            {"time": time, "steal": steal} for time, steal in [(100, 0), (105, 1), (110, 21)]
+        ],
+    }
+    [classes] = classify_by_steal([report], [range(3, 10)])
+    counts = {
+        bound: (each.count_operations(), each.searches.count_slow())
+        for bound, each in classes.items()
+    }
+    assert counts == {0.4: (20, 0), math.inf: (50, 50)}

@@ -51,6 +51,15 @@ def test_replica_that_never_recovers_is_reported():
     assert row[2] == "never / never / never"
 
 
+def test_rebuild_ends_after_a_kill_that_came_late():
+    replica = build_replica(1, "r1", 0)
+    for sample in replica.report.progress[25:]:
+        sample["cpu_seconds"] -= 12.5
+        sample["is_rebuilding"] = sample["time"] < 71
+    row = measure_recovery(Fault.parse("delete-index:r1-1@20+1"), [replica], 0).format_row()
+    assert row[2] == "50 / 50 / 50"
+
+
 def test_saved_report_keeps_the_counters_and_summarizes_the_log(tmp_path):
     report = build_replica(1, "r1", 0).report
     report.samples = [

@@ -23,6 +23,8 @@ const SEARCHES_PER_TASK: usize = 2000;
 pub struct Verification {
     pub verified_count: u64,
     pub wrong_count: u64,
+    /// The part of `wrong_count` that got an error which no failure of a replica explains.
+    pub unexpected_error_count: u64,
     pub wrong_examples: Vec<String>,
     /// All zero for an exact store.
     pub accuracy: Accuracy,
@@ -34,9 +36,15 @@ impl Verification {
         self.merge_from(Self { wrong_count: 1, wrong_examples, ..Self::default() });
     }
 
+    pub fn record_unexpected_error(&mut self, description: String) {
+        self.unexpected_error_count += 1;
+        self.record_wrong_answer(description);
+    }
+
     pub fn merge_from(&mut self, other: Self) {
         self.verified_count += other.verified_count;
         self.wrong_count += other.wrong_count;
+        self.unexpected_error_count += other.unexpected_error_count;
         self.accuracy += other.accuracy;
         self.wrong_examples.extend(other.wrong_examples);
         self.wrong_examples.truncate(MAX_EXAMPLES);
