@@ -118,8 +118,14 @@ A fourth model read these changes up to `c88518b9`, none of which it had written
 | C7 | It compares the first acknowledgements, replays included, and reads the ETags of batches. One crash or pause excuses nothing. A cut between the two replicas excuses only overlapping requests, unless a second member was unreached. Two new planted faults test it. | The 2.5 s after a cut. The workload sends no ETag in a batch, although the Python client turns its updates into batches. |
 | `--tombstone-retention` | The retention counts from the last time at which a member was still stopped, or showed a watermark without the delete. Two planted faults test that. A cluster audit precedes the rolling restart. | The gaps are still not matched to the checkpoints, because no interface lists those. `clocks_ahead` is still skipped. |
 
-## Changes of that model, which nobody else has read
+## Changes of that model
 
-- The simulator's C5 checker follows [the new rule for imports](bugs/imports-lose-to-each-other.md), and no longer requires the report of an update that lost to its own batch.
-- `test_replacing_import_loses_to_an_update_of_the_embedding` expects the metadata among the lost fields.
-- The hook of `test_delete_during_a_removal_of_the_other_link_removes_entity` deletes the second memory only once, because the removal is now planned again.
+A fifth model read these, none of which it had written.
+
+| Change | Verdict | Evidence, and what it misses |
+|---|---|---|
+| The simulator's C5 checker follows [the new rule for imports](bugs/imports-lose-to-each-other.md). | As strict, by reading | It still requires each certain report and checks its winner, and now applies a protection to the metadata and `created_at` too. Its choice of the surviving import copies the product's, so an error in both would pass. Only the check for cycles in `import_histories.rs` is independent, and it finds only those of two imports. |
+| It no longer requires the report of an update that lost to its own batch. | Right, but one-sided | Such a batch has lost nothing. But the change does not forbid that report, which only `test_conflict_reports.py` does. |
+| `test_replacing_import_loses_to_an_update_of_the_embedding` expects the metadata among the lost fields. | Right, and now stricter | Both imports had empty metadata, so the test could not show that the report was true. They now differ, and the first must survive. |
+| The hook of `test_delete_during_a_removal_of_the_other_link_removes_entity` deletes the second memory only once. | The hook is right, but the test had lost its subject. | The ETag now makes the removal start again. With the check after a patch disabled, all 14 tests of links and entities in that file still passed. The test now also runs the removal without an ETag, and fails without that check. |
+| The rewritten planted bug `embedding-beats-text-edit` | Caught | Seed 14 violated C4. |

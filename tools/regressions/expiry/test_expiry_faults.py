@@ -82,6 +82,16 @@ async def test_frequent_puts_of_one_expired_id_delay_no_other_delete(tmp_path):
         await cluster.wait_until("delete beside the frequent puts", put_and_check_delete)
 
 
+async def test_the_shortest_key_lifetime_allows_deletes_across_regions(tmp_path):
+    tuning = {"history_retention_seconds": 1, "min_key_lifetime_seconds": 1}
+    async with run_cluster(
+        tmp_path, region_count=2, replicas_per_region=2, region_delay_s=0.15, tuning=tuning
+    ) as cluster:
+        replica, client = cluster.replicas[0], ApiClient(cluster)
+        await put_expiring(client, replica, "expired", format_expiry(-1))
+        await wait_until_deleted(client, replica, "expired")
+
+
 async def test_one_correct_clock_prevents_an_early_delete(tmp_path):
     async with run_cluster(tmp_path) as cluster:
         (*fast, correct), client = cluster.replicas, ApiClient(cluster)

@@ -1,7 +1,7 @@
 //! Measures the time up to which this disk is clean, and will stay so.
 //!
-//! No write is stamped more than two key lifetimes back. So the first report round has every put and
-//! delete before that time. Once all members hold those, none writes an update below such a delete,
+//! No write is stamped more than `compute_max_backdating` back. So the first report round has every put
+//! and delete before that time. Once all members hold those, none writes an update below such a delete,
 //! and the second round has the updates that they wrote earlier. A scan of the rows then finds the
 //! oldest delete that still has a stored version below it.
 
