@@ -5,13 +5,13 @@ A model that wrote none of these mechanisms tested them on real processes, on a 
 ## Expiry
 
 A hundred sessions put memories that expired within 3 s. They extended, cleared, shortened or replaced them from 1 s before to 2.5 s after that time, while other clients patched their metadata.
-The oracle kept each id's state from the acknowledged writes, and dropped an id after an unknown outcome (under 3%). It compared gets, lists, counts and searches at their `read_at`, and finally every replica's state, traces, conflicts and files. It reported violations when 5% of the expiry changes were left out of its record.
+The oracle kept each id's state from the acknowledged writes, and dropped an id after an unknown outcome (at most 7% in a run). It compared gets, lists, counts and searches at their `read_at`, and finally every replica's state, traces, conflicts and files. It reported violations when 5% of the expiry changes were left out of its record.
 
 | Runs | Faults | Ids | Violations |
 |---|---|---|---|
 | 1 | Partitions, a wiped disk, deleted rows and indexes | 3,061 | 0 |
 | 2 | Also pauses and old disks, with one clock from 5 s to 90 years ahead | 8,227 | 0 |
-| 2 | Partitions, kills, pauses, old and wiped disks, with a tombstone retention of 12 s | 8,418 | 0 |
+| 3 | Partitions, kills, pauses, old and wiped disks, with a tombstone retention of 12 s | 10,003 | 0 |
 | 2 | A growth from 4 to 8 replicas, with partitions and kills that mostly followed it | 4,620 | 0 |
 
 Scripted cases covered 30 bad or extreme times, a restore with exported deletions, late puts against extensions, and mem0's dates and LangGraph's refreshes in a partition. They found [two stalls of the sweep](bugs/expiry-sweep-stalled.md), and the simulator [a third](bugs/expiry-permit-outdated.md). None lost data or gave a wrong answer.
@@ -40,5 +40,5 @@ The slower puts of the second run were not diagnosed.
 ## Open
 
 - One further run with a retention of 12 s ended because the members refused a copy of a disk as obsolete, although it was 6 s old. Another member had started on an old disk 10 s before that copy, which probably had lowered its clean time. This was not reduced to a test.
-- By reading: a delete is backdated by the key lifetime of the member that writes it. A member with a longer lifetime can accept a retried put with an earlier key, which then loses to that delete.
+- A delete is backdated by the key lifetime of the member that writes it. A member with a longer lifetime can accept a retried put with an earlier key, which then loses to that delete. `test_expiry_faults.py` has this as an expected failure. A fix needs each member's lifetime in its report.
 - mem0's `expiration_date` of 9999-12-30 is refused, because its end is past the last valid time. The days before and after it work.

@@ -10,6 +10,7 @@ from tools.regressions.expiry.support import (
     sleep_past,
     wait_until_deleted,
 )
+from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.partitions import partition_regions, wait_for_later_time
 from tools.regressions.support import ApiClient, purge_replicas, run_cli, run_cluster
 
@@ -90,6 +91,25 @@ async def test_the_shortest_key_lifetime_allows_deletes_across_regions(tmp_path)
         replica, client = cluster.replicas[0], ApiClient(cluster)
         await put_expiring(client, replica, "expired", format_expiry(-1))
         await wait_until_deleted(client, replica, "expired")
+
+
+@mark_known_issue("the delete is backdated by the key lifetime of the member that writes it")
+async def test_a_late_put_survives_the_delete_of_a_member_with_a_shorter_key_lifetime(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        (sweeper, _, remote, _), client = cluster.replicas, ApiClient(cluster)
+        sweeper.set_tuning({"history_retention_seconds": 1, "min_key_lifetime_seconds": 1})
+        await cluster.restart_replica(sweeper)
+        async with partition_regions(cluster):
+            await put_expiring(client, remote, "renewed", format_expiry(-1))
+            key = await client.create_timestamped_key(remote)
+            # The key becomes older than the backdated delete.
+            await asyncio.sleep(3)
+        await wait_until_deleted(client, remote, "renewed")
+        put = await client.send_until_final(
+            remote, "PUT", "memories/renewed", {"text": "black tea"}, idempotency_key=key
+        )
+        with check_promise():
+            assert put.code == "invalid_timestamp" or await client.get_memory(remote, "renewed")
 
 
 async def test_one_correct_clock_prevents_an_early_delete(tmp_path):
