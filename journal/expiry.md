@@ -46,3 +46,8 @@ The delete is therefore old from the start. A repeat of the add that created the
 
 The simulator's model has the field, and its checker `x1_expiry` judges each delete by the true time and the members' clock errors. The seeds found that a requested purge waited without end for a slow clock, or in a cut-off region. It now gives up after 10 s and says so in the status.
 The general black-box history does not model expiry. A separate check extends leases just in time under the same faults, and needs no history because their expiries only grow.
+
+## Measurements
+
+[The manual](../docs/search.md#cost) has the cost of expiring memories. The main job without expiry ran on three replicas at 2,000 operations a second, before and after this feature, side by side and twice.
+It took 272 and 245 µs of CPU time for each operation before, and 263 and 214 µs after. The machine was overloaded, so this excludes only a large cost.
