@@ -19,6 +19,8 @@ If over a quarter of 100 ms was congested, the limit becomes half of the measure
 
 - A stream within 32 MiB of the log's end is not paced, because writes may wait for its copy.
 - A paced stream still sends twice what its origin adds. So a catch-up takes at most about as long as the outage, and a refill always ends.
+- **That floor was not enough.** A tester showed that it is zero once the writes have stopped, so searches alone held 381 MB to 15 MB/s, against the 60 s of guarantee R3.
+  A stream now also sends its remainder evenly until a deadline: 40 s after its start, or 20 minutes if its receiver has an empty disk and thus no clients. So a heal too large for that time is not paced at all.
 - It also reads every 100 ms, so that its receiver detects no stall.
 
 ## Results
@@ -45,6 +47,11 @@ A source with spare capacity is not slowed: a heal of 600,000 entries across 80 
 
 On twelve machines, the links were up 1 to 2 s after the heal, and the next second carried only 17,000 entries. The kernel repeats a lost SYN after 1 s, so a connector now starts another attempt every 250 ms.
 By arithmetic that saves 0.35 s on average; the test proxy drops no SYN, so it was not measured. The handshake's three round trips, the stripes' measurement and their own handshakes remain, about 0.9 s across 80 ms.
+
+## One slow replica
+
+One of two receivers of 500,000 entries could write only 25 MB/s, and took 56 s. Its neighbor took 6.0 and 6.4 s, with either one as the slow replica, against 4.3 s without a slow one and 19 s with release 0.4.0. That is one run each, with 1,317 MiB.
+The difference is the 2 s in which the neighbor [measures its relay](striped-catch-up.md#windows-and-relays).
 
 ## The windows of a small budget
 

@@ -28,6 +28,10 @@ const CURSOR_LIFETIME: Duration = Duration::from_secs(1);
 const MIN_BACKLOG_BYTES: u64 = 32 << 20;
 /// A backlog is sent at least this many times as fast as its origin grows, so that it always ends.
 const MIN_CATCH_UP_FACTOR: u64 = 2;
+/// It is also sent fast enough to end in this time, because replicas must converge within 60 s (R3).
+const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(40);
+/// The same for a replica with an empty disk, which serves no client meanwhile.
+const MAX_REFILL_DURATION: Duration = Duration::from_mins(20);
 
 pub(crate) enum ShipJob {
     Stream(LogRead),
@@ -41,6 +45,8 @@ pub(crate) struct StreamProgress {
     unread: LogRange,
     /// The origin's last sequence in the log.
     durable: Sequence,
+    /// The origin's entries that follow the read.
+    unread_count: u64,
     entry_count: u64,
     byte_count: u64,
 }
@@ -48,9 +54,11 @@ pub(crate) struct StreamProgress {
 impl StreamProgress {
     /// Returns `None` if `span` ends with the last frame of its origin in `snapshot`.
     pub fn new(snapshot: &Snapshot, span: &FrameSpan) -> Option<Self> {
+        let durable = snapshot.watermark.get(span.origin().incarnation);
         Some(Self {
             unread: snapshot.locate_unread_frames(span)?,
-            durable: snapshot.watermark.get(span.origin().incarnation),
+            durable,
+            unread_count: durable.0.saturating_sub(span.last().0),
             entry_count: span.last().0 - span.first().0 + 1,
             byte_count: span.byte_count(),
         })
@@ -65,11 +73,22 @@ impl StreamProgress {
 struct Cursor {
     progress: StreamProgress,
     read_at: Duration,
-    /// The entries by which the stream is behind `MIN_CATCH_UP_FACTOR`.
+    /// The time by which the backlog must have been sent.
+    deadline: Duration,
+    /// The entries by which the stream is behind its minimum rate.
     overdue_count: u64,
 }
 
 impl Cursor {
+    /// Returns the entries that a read which ends at `now` with `next` must have sent.
+    fn count_required_entries(&self, next: &StreamProgress, now: Duration) -> u64 {
+        let added_count = next.durable.0.saturating_sub(self.progress.durable.0);
+        let remaining = self.deadline.saturating_sub(self.read_at).max(MAX_READ_DELAY);
+        let share = (now - self.read_at).div_duration_f64(remaining);
+        (self.overdue_count.saturating_add(added_count.saturating_mul(MIN_CATCH_UP_FACTOR)))
+            .saturating_add((self.progress.unread_count as f64 * share) as u64)
+    }
+
     fn is_paced(&self) -> bool {
         self.progress.is_backlog() && self.overdue_count == 0
     }
@@ -133,6 +152,7 @@ impl ShipQueue {
         &mut self,
         read: &LogRead,
         progress: Option<StreamProgress>,
+        is_refill: bool,
         congested_duration: Duration,
         now: Duration,
     ) {
@@ -142,12 +162,12 @@ impl ShipQueue {
         if progress.is_backlog() {
             self.pacer.record_read(progress.byte_count, congested_duration, now);
         }
-        let required_count = previous.map_or(0, |previous| {
-            let added_count = progress.durable.0.saturating_sub(previous.progress.durable.0);
-            previous.overdue_count.saturating_add(added_count.saturating_mul(MIN_CATCH_UP_FACTOR))
+        let max_duration = if is_refill { MAX_REFILL_DURATION } else { MAX_CATCH_UP_DURATION };
+        let (deadline, required_count) = previous.map_or((now + max_duration, 0), |previous| {
+            (previous.deadline, previous.count_required_entries(&progress, now))
         });
         let overdue_count = required_count.saturating_sub(progress.entry_count);
-        self.cursors.insert(key, Cursor { progress, read_at: now, overdue_count });
+        self.cursors.insert(key, Cursor { progress, read_at: now, deadline, overdue_count });
     }
 
     /// Returns the monotonic time at which a delayed read needs a tick.
@@ -192,7 +212,7 @@ mod tests {
     fn build_progress(position_mib: u64, durable: u64) -> StreamProgress {
         let [start, end] = [position_mib, LOG_END_MIB].map(|mib| LogPosition(mib << 20));
         let (unread, durable) = (LogRange { start, end }, Sequence(durable));
-        StreamProgress { unread, durable, entry_count: 500, byte_count: 1 << 20 }
+        StreamProgress { unread, durable, unread_count: 0, entry_count: 500, byte_count: 1 << 20 }
     }
 
     /// Each stream has a link id and the position in MiB that it reached at time zero. Returns a
@@ -211,7 +231,7 @@ mod tests {
                 max_bytes: 1 << 20,
             };
             let progress = build_progress(position_mib, 0);
-            queue.finish_read(&read, Some(progress), Duration::ZERO, Duration::ZERO);
+            queue.finish_read(&read, Some(progress), false, Duration::ZERO, Duration::ZERO);
             queue.push_read(read);
         }
         queue
@@ -242,7 +262,7 @@ mod tests {
         let Some(ShipJob::Stream(last)) = queue.take_job(|_| false, Duration::ZERO) else {
             panic!("the last stream is never delayed");
         };
-        queue.finish_read(&last, None, Duration::ZERO, Duration::ZERO);
+        queue.finish_read(&last, None, false, Duration::ZERO, Duration::ZERO);
         assert_eq!(take_stream_numbers(&mut queue, Duration::ZERO), [0]);
     }
 
@@ -259,7 +279,7 @@ mod tests {
             let now = Duration::from_millis(time_ms);
             let ShipJob::Stream(read) = queue.take_job(|_| false, now)? else { return None };
             let progress = build_progress(position_mib, time_ms * new_entries_per_ms);
-            queue.finish_read(&read, Some(progress), now * u32::from(is_congested), now);
+            queue.finish_read(&read, Some(progress), false, now * u32::from(is_congested), now);
             queue.push_read(read);
             Some(())
         };
@@ -272,6 +292,25 @@ mod tests {
         assert_eq!(count_reads(LOG_END_MIB - 10, true, 0), 10_000);
         // The stream still reads once in each `MAX_READ_DELAY`.
         assert!((100..350).contains(&count_reads(10, true, 0)));
+    }
+
+    /// Pacing once let searches alone stretch a heal far beyond the 60 s of R3.
+    #[test]
+    fn a_paced_backlog_ends_by_its_deadline() {
+        for (is_refill, expected_seconds) in [(false, 38..41), (true, 1100..1201)] {
+            let (mut queue, mut unread_count) = (build_queue(&[(1, 10)]), 15_000_000);
+            queue.cursors.clear();
+            let mut now = Duration::ZERO;
+            while unread_count > 0 {
+                now += Duration::from_millis(1);
+                let Some(ShipJob::Stream(read)) = queue.take_job(|_| false, now) else { continue };
+                unread_count -= 500;
+                let progress = StreamProgress { unread_count, ..build_progress(10, 0) };
+                queue.finish_read(&read, Some(progress), is_refill, now, now);
+                queue.push_read(read);
+            }
+            assert!(expected_seconds.contains(&now.as_secs()), "{now:?}");
+        }
     }
 
     #[test]

@@ -233,6 +233,12 @@ impl Replicator {
         self.table.durable()
     }
 
+    /// Whether the peer of `link` has reported that it is filling an empty or restored disk.
+    pub fn is_peer_bootstrapping(&self, link: Link) -> bool {
+        let report = self.table.find_linked_peer(link).and_then(|peer| peer.report());
+        report.is_some_and(|report| report.is_bootstrapping)
+    }
+
     pub fn list_links(&self) -> Vec<Link> {
         self.table.list_links()
     }
