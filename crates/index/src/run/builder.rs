@@ -1,6 +1,6 @@
 //! Writes a run from winning records in (assistant, id) order.
 
-use recallstore_model::LogPosition;
+use recallstore_model::{LogPosition, Timestamp};
 use recallstore_storage::{RunWriter, StorageResult};
 
 use super::directory::{AssistantEntry, Block, BlockSuffix, FooterEncoder};
@@ -52,6 +52,11 @@ impl RunBuilder {
         let chunk = &mut self.chunks[kind as usize];
         chunk.push_record(record, *erase);
         if chunk.is_full() { self.write_chunk(kind, false) } else { Ok(()) }
+    }
+
+    /// Returns the timestamp of the current assistant's erase, or zero.
+    pub(super) fn get_erase(&self) -> Timestamp {
+        self.assistant.erase
     }
 
     /// Starts the copy of an assistant whose blocks `copy_block` will add. One assistant uses either

@@ -1,11 +1,12 @@
 //! Copies the segments of a job without their dead data.
 
-use recallstore_model::{CompactedRange, is_erased};
+use recallstore_model::{CompactedRange, Entry, is_erased};
 use recallstore_storage::{
-    CachePolicy, ExecutionMode, RewrittenSegment, SegmentRewriter, StorageError, StorageResult,
-    StoredForm,
+    CachePolicy, ExecutionMode, RewrittenSegment, RowKey, SegmentRewriter, StorageError,
+    StorageResult, StoredForm,
 };
 
+use super::dead_versions::Supersession;
 use super::job::RewriteJob;
 use crate::store::snapshot::Snapshot;
 
@@ -21,16 +22,13 @@ pub(super) fn copy_live_entries(
         let (start, frames) = result?;
         for (offset, entry) in frames.iter_with_offsets() {
             let position = start + offset;
-            let mut dead = dead_entries
-                .next_if(|(dead_position, _)| *dead_position == position)
-                .map(|(_, supersession)| supersession);
-            if let Some(creation) = dead.as_ref().and_then(|dead| dead.erased_creation) {
-                let erase = snapshot.find_erase(entry.assistant(), ExecutionMode::Blocking)?;
-                dead = erase.filter(|erase| is_erased(creation, erase.timestamp())).and(dead);
-            }
-            let Some(dead) = dead else {
-                rewriter.push_entry(position, entry)?;
-                continue;
+            let dead = dead_entries.next_if(|(dead_position, _)| *dead_position == position);
+            let dead = match dead {
+                Some((_, dead)) if is_confirmed(snapshot, entry, &dead)? => dead,
+                _ => {
+                    rewriter.push_entry(position, entry)?;
+                    continue;
+                }
             };
             let dependencies = dead.to_dependencies();
             if dead.form == StoredForm::CompactedRange {
@@ -42,6 +40,23 @@ pub(super) fn copy_live_entries(
         }
     }
     Ok(rewriter)
+}
+
+/// Whether the erase that `supersession` relies on, if any, belongs to the assistant of `entry`.
+fn is_confirmed(
+    snapshot: &Snapshot,
+    entry: Entry<'_>,
+    supersession: &Supersession,
+) -> StorageResult<bool> {
+    let Some(creation) = supersession.erased_creation else { return Ok(true) };
+    let (key, mode) = (RowKey::for_erase(entry.assistant()), ExecutionMode::Blocking);
+    if supersession.form == StoredForm::CompactedRange {
+        let erases =
+            snapshot.rows().select_rows(key, |row| supersession.is_superseder(row), 1, mode)?;
+        return Ok(!erases.is_empty());
+    }
+    let erase = snapshot.rows().find_winner(key, mode)?;
+    Ok(erase.is_some_and(|erase| is_erased(creation, erase.timestamp())))
 }
 
 /// Makes the segment of `rewriter` durable. The inner error is a harmless failure before the

@@ -1,11 +1,11 @@
 //! Says which deletes the horizon lets a pass drop.
 
-use recallstore_model::{Checkpoint, Dependencies, Incarnation, Sequence, Timestamp};
+use recallstore_model::{Checkpoint, Dependencies, Incarnation, Sequence, Timestamp, is_erased};
 use recallstore_storage::Row;
 
 use crate::store::snapshot::Snapshot;
 
-/// The deletes that one horizon allows to drop.
+/// The deletes and the erased versions that one horizon allows to drop.
 pub(crate) struct DroppableDeletes {
     horizon: Timestamp,
     /// The cut of the checkpoint whose time is `horizon`. A disk with that clean time may store a
@@ -40,5 +40,20 @@ impl DroppableDeletes {
         row.version.generation < self.horizon
             && snapshot.is_exported_delete(row)
             && self.cut.contains(row.version.incarnation, row.version.sequence)
+    }
+
+    /// Whether the entry of `row` was on every disk that the horizon's checkpoint verified.
+    pub fn is_expired(&self, row: &Row) -> bool {
+        row.timestamp() < self.horizon
+            && self.cut.contains(row.version.incarnation, row.version.sequence)
+    }
+
+    /// Whether `row` is a version that the expired `erase` hides by itself, and has expired too. It
+    /// may be dropped only if all stored versions of its memory may.
+    pub fn contains_erased(&self, snapshot: &Snapshot, row: &Row, erase: &Row) -> bool {
+        row.has_content()
+            && is_erased(row.creation, erase.timestamp())
+            && self.is_expired(row)
+            && !snapshot.is_repair_generation(row)
     }
 }

@@ -1,12 +1,12 @@
-//! Decides which deletes may be dropped, and prepares the runs for that
-//! (journal/tombstone-horizon.md).
+//! Decides which deletes and headers of erased memories may be dropped, and prepares the runs for
+//! that (journal/tombstone-horizon.md, journal/erased-headers.md).
 //!
 //! A run keeps the record of a compacted version until a merge joins it with its delete. So the
 //! order is: merge the runs up to the horizon's checkpoint, advance the log's `DropPoint`, drop the
 //! deletes from the log, and let later merges omit their rows and index records.
 
 use recallstore_model::{
-    Checkpoint, Incarnation, LogPosition, SYSTEM_ASSISTANT, Sequence, Timestamp,
+    Checkpoint, Incarnation, LogPosition, OperationKind, SYSTEM_ASSISTANT, Sequence, Timestamp,
 };
 use recallstore_storage::{
     Directory, DropPoint, ExecutionMode, LogRange, Row, RowKey, Run, RunSet, StorageResult,
@@ -18,7 +18,7 @@ use crate::store::snapshot::Snapshot;
 
 /// Whether a repair may replace a corrupt entry by the compacted range of a dropped delete.
 pub(crate) enum DropPermission {
-    /// The entry is no delete below a horizon.
+    /// The entry is no delete or erased version below a horizon.
     NotDroppable,
     Pending,
     /// The range must depend on this checkpoint.
@@ -50,9 +50,17 @@ impl Compactor {
     /// An index merge could wait for a rebuild that the corruption blocks, so it discards the runs.
     pub fn request_drop(&self, row: &Row, time: Timestamp) -> StorageResult<DropPermission> {
         let snapshot = self.store.load_snapshot();
+        let hash = row.key.assistant_hash;
+        let is_erase = |row: &Row| row.operation() == Some(OperationKind::Erase);
+        let rows = snapshot.rows().scan_hash_range(hash..=hash);
+        let erases: Vec<Row> = (rows.take_while(|row| row.as_ref().map_or(true, is_erase)))
+            .collect::<StorageResult<_>>()?;
         let is_droppable = |checkpoint: &&Checkpoint| {
-            DroppableDeletes::new(&snapshot, checkpoint)
-                .is_some_and(|deletes| deletes.contains(&snapshot, row))
+            DroppableDeletes::new(&snapshot, checkpoint).is_some_and(|deletes| {
+                let mut expired = erases.iter().filter(|erase| deletes.is_expired(erase));
+                deletes.contains(&snapshot, row)
+                    || expired.any(|erase| deletes.contains_erased(&snapshot, row, erase))
+            })
         };
         let checkpoints = snapshot.control.checkpoints.iter_horizons().take_while(is_droppable);
         let Some(checkpoint) = checkpoints.last() else { return Ok(DropPermission::NotDroppable) };

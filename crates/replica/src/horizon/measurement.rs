@@ -3,13 +3,14 @@
 //! No write is stamped more than `compute_max_backdating` back. So the first report round has every put
 //! and delete before that time. Once all members hold those, none writes an update below such a delete,
 //! and the second round has the updates that they wrote earlier. A scan of the rows then finds the
-//! oldest delete that still has a stored version below it.
+//! oldest delete that still has a stored version below it, and the same for erased memories.
 
 use recallstore_model::{LogPosition, SYSTEM_ASSISTANT, Timestamp};
 use recallstore_replication::{Replicator, ReportRound, RoundStatus};
 use recallstore_storage::{ExecutionMode, Row, RowKey, RowRun, StorageResult};
 
 use super::context::CheckpointContext;
+use super::erased_versions::ErasedVersionSearch;
 use crate::Settings;
 use crate::store::snapshot::Snapshot;
 
@@ -23,6 +24,7 @@ pub(super) struct MeasurementPass {
     time: Timestamp,
     /// The time of the latest checkpoint.
     previous_time: Timestamp,
+    erased_versions: ErasedVersionSearch,
 }
 
 enum Stage {
@@ -51,7 +53,8 @@ impl MeasurementPass {
     ) -> Option<Self> {
         let round = context.update_replicator(Replicator::start_replication_round)?;
         let time = round.complete_before() - settings.compute_max_backdating();
-        Some(Self { round, stage: Stage::FirstRound, time, previous_time })
+        let erased_versions = ErasedVersionSearch::default();
+        Some(Self { round, stage: Stage::FirstRound, time, previous_time, erased_versions })
     }
 
     pub fn advance_pass(
@@ -130,6 +133,13 @@ impl MeasurementPass {
                 }
                 (key, delete_time) = (row.key, None);
             }
+            if let Some(time) = self.erased_versions.examine_row(snapshot, &row)?
+                && time < self.time
+                && has_own_version(snapshot, row.key)?
+            {
+                tracing::debug!("found a stored version that only an erased one hides");
+                self.time = time;
+            }
             if snapshot.is_exported_delete(&row) {
                 delete_time = Some(row.timestamp());
             } else if let Some(time) = delete_time.filter(|time| *time < self.time)
@@ -143,6 +153,12 @@ impl MeasurementPass {
         }
         Ok(None)
     }
+}
+
+fn has_own_version(snapshot: &Snapshot, key: RowKey) -> StorageResult<bool> {
+    let is_stored = |row: &Row| snapshot.has_entry(row);
+    let rows = snapshot.rows().select_rows(key, is_stored, 1, ExecutionMode::Blocking)?;
+    rows.first().map_or(Ok(false), |row| is_own_memory(snapshot, row))
 }
 
 /// Compaction never removes an entry of the system assistant, and this shard serves no assistant of

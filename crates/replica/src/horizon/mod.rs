@@ -6,6 +6,7 @@
 
 pub(crate) mod clean_file;
 pub(crate) mod context;
+mod erased_versions;
 mod measurement;
 
 use std::sync::Arc;

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use recallstore_model::{Heads, OperationKind};
+use recallstore_model::{Heads, LogPosition, OperationKind, is_erased};
 
 use super::bloom::{BloomFilter, KeyClass};
 use super::page::{PAGE_ROW_COUNT, Page, encode_page};
@@ -24,6 +24,8 @@ pub(super) struct RowRunBuilder {
     unfiltered_keys: Vec<([u8; 16], KeyClass)>,
     /// The heads among the operations of the last key.
     heads: Heads<Row>,
+    /// The greatest version of the last key of erases.
+    erase: Option<Row>,
 }
 
 impl RowRunBuilder {
@@ -31,13 +33,23 @@ impl RowRunBuilder {
     pub fn new(writer: RunWriter, max_key_count: usize) -> Self {
         let (counts, pages, unwritten_rows, unfiltered_keys, heads) = Default::default();
         let filter = BloomFilter::with_capacity(max_key_count);
-        Self { writer, filter, counts, pages, unwritten_rows, unfiltered_keys, heads }
+        Self { writer, filter, counts, pages, unwritten_rows, unfiltered_keys, heads, erase: None }
     }
 
     /// Whether an operation with the key of `row`, and so with a greater version, was pushed.
     #[inline]
     pub fn has_greater_version(&self, row: &Row) -> bool {
         self.heads.winner().is_some_and(|winner| winner.key == row.key)
+    }
+
+    /// Whether `row` is a version that a pushed erase hides.
+    #[inline]
+    pub fn is_erased(&self, row: &Row) -> bool {
+        self.erase.as_ref().is_some_and(|erase| {
+            erase.key.assistant_hash == row.key.assistant_hash
+                && row.has_content()
+                && is_erased(row.creation, erase.timestamp())
+        })
     }
 
     /// Adds a row of any kind. The operations must be in order, and so must the requests.
@@ -53,7 +65,12 @@ impl RowRunBuilder {
                 if !self.has_greater_version(&row) {
                     self.write_siblings()?;
                     let is_delete = kind == OperationKind::Delete;
-                    self.counts.tombstone_count += u64::from(is_delete);
+                    let is_erase = kind == OperationKind::Erase;
+                    self.erase = is_erase.then_some(row).or(self.erase);
+                    let may_hide_older_rows =
+                        is_erase && self.writer.range().start > LogPosition(0);
+                    let is_tombstone = is_delete || may_hide_older_rows || self.is_erased(&row);
+                    self.counts.tombstone_count += u64::from(is_tombstone);
                     self.add_key(&row, if is_delete { KeyClass::Deleted } else { KeyClass::Other });
                 }
                 if kind.has_content() {

@@ -38,13 +38,27 @@ impl Simulation {
         tracing::debug!("check: all tombstones are dropped");
     }
 
+    /// Whether an erase in `watermark` hides each version of the id of `entry` by its own creation.
+    fn is_erased_id(&self, entry: Entry<'_>, watermark: &VersionVector) -> bool {
+        let erase = self.model.iter_versions(entry.assistant(), "", watermark).next();
+        let mut versions = self.model.iter_written_versions(entry.assistant(), entry.id());
+        entry.operation().has_content()
+            && erase.is_some_and(|erase| {
+                versions.all(|version| {
+                    version.creation < erase.revision
+                        && holds_entry(watermark, version.entry.as_entry())
+                        && !self.model.successors.contains(&version.get_id())
+                })
+            })
+    }
+
     /// The delete that stands for a lost write stays. One below a later version is no tombstone, and
     /// waits for the next purge of the erasure deadline.
     fn find_stored_delete(&self, node: usize, watermark: &VersionVector) -> Option<EntryId> {
         let image = &self.nodes[node].disk.lock().image;
         let entries = image.iter_durable_logs().flat_map(|(_, bytes)| scan_entries(bytes));
         let deletes = entries.filter(|entry| {
-            entry.operation() == OperationKind::Delete
+            (entry.operation() == OperationKind::Delete || self.is_erased_id(*entry, watermark))
                 && entry.assistant() != SYSTEM_ASSISTANT
                 && holds_entry(watermark, *entry)
         });

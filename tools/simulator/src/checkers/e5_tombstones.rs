@@ -1,11 +1,13 @@
-//! E5: a delete is dropped only after its retention, when no usable disk stores a version below it.
-//! Once the faults stop, every delete is dropped.
+//! E5: a delete or the header of an erased memory is dropped only after its retention, when no
+//! usable disk stores a version that it hides. Once the faults stop, each one is dropped.
 //!
 //! The model keeps every tombstone, so S1 verifies in every read that nothing returns.
 
 mod state;
 
-use recallstore_model::{CheckpointRecord, Entries, Entry, OperationKind, Timestamp};
+use recallstore_model::{
+    CheckpointRecord, Entries, Entry, OperationKind, Timestamp, VersionVector,
+};
 
 use super::ages::has_arrived_before;
 use super::e1_retention::may_ignore_member;
@@ -15,6 +17,7 @@ use crate::disk::{Image, scan_entries};
 use crate::model::{EntryId, Record, get_entry_id};
 
 pub use self::state::Tombstones;
+use self::state::find_first_erase;
 
 /// Call for each new frame, also for that of a repair.
 pub fn record_checkpoints(simulation: &mut Simulation, frame: &Entries) {
@@ -61,16 +64,23 @@ pub fn check_drop(simulation: &mut Simulation, node: usize, id: EntryId) -> bool
     let Simulation { model, observations, parameters, .. } = &*simulation;
     let record = model.find_record(id).expect("the entry was written");
     let held = &simulation.get_process(node).logged;
-    if !observations.tombstones.is_below_horizon(record, |id| held.contains(id.0, id.1))
+    if !observations.tombstones.is_below_horizon(model, record, |id| held.contains(id.0, id.1))
         || model.successors.contains(&id)
     {
         return false;
     }
     // An added member started with an empty disk, which may be after the delete's retention began.
+    let erase = find_first_erase(model, record);
     for other in (0..simulation.nodes.len()).filter(|other| !simulation.nodes[*other].was_added) {
+        let is_old =
+            |id| has_arrived_before(simulation, other, id, parameters.settings.tombstone_retention);
+        let has_old_erase = || {
+            (model.iter_written_versions(record.entry.as_entry().assistant(), ""))
+                .any(|erase| record.creation < erase.revision && is_old(erase.get_id()))
+        };
         require!(
             "E5",
-            has_arrived_before(simulation, other, id, parameters.settings.tombstone_retention)
+            is_old(id) && (erase.is_none() || has_old_erase())
                 || may_ignore_member(simulation, node, other, record),
             "node {node} dropped {record:?} before node {other} had held it for the retention"
         );
@@ -83,7 +93,7 @@ pub fn check_drop(simulation: &mut Simulation, node: usize, id: EntryId) -> bool
         let disk = machine.disk.lock();
         let images = machine.archived_images.iter().chain([&disk.image]);
         for image in images.filter(|image| image.get_clean_time() >= horizon) {
-            let version = find_revivable_version(simulation, image, record);
+            let version = find_revivable_version(simulation, image, record, held);
             require!(
                 "E5",
                 version.is_none(),
@@ -91,16 +101,21 @@ pub fn check_drop(simulation: &mut Simulation, node: usize, id: EntryId) -> bool
             );
         }
     }
-    tracing::debug!("compaction: dropped a delete");
+    match erase {
+        Some(_) => tracing::debug!("compaction: dropped an erased version"),
+        None => tracing::debug!("compaction: dropped a delete"),
+    }
     simulation.observations.tombstones.dropped.insert(id);
     true
 }
 
-/// Returns a version that `image` stores below `delete`, unless it also stores a later delete.
+/// Returns a version that `image` stores and that only `delete` hides, unless it also stores a later
+/// delete. `delete` can be an erased version, and the erases in `held` then hide versions too.
 fn find_revivable_version<'a>(
     simulation: &'a Simulation,
     image: &Image,
     delete: &Record,
+    held: &VersionVector,
 ) -> Option<&'a Record> {
     let get_names = |entry: Entry<'_>| (entry.assistant().to_owned(), entry.id().to_owned());
     let names = get_names(delete.entry.as_entry());
@@ -113,7 +128,14 @@ fn find_revivable_version<'a>(
         other.get_operation() == OperationKind::Delete && other.generation >= image.get_clean_time()
     };
     let is_below = |other: &&Record| {
-        other.get_operation().has_content() && other.get_rank() < delete.get_rank()
+        let is_hidden = if delete.get_operation().has_content() {
+            let erase = simulation.model.iter_versions(&names.0, "", held).next();
+            other.generation <= delete.generation
+                && erase.is_none_or(|erase| other.creation >= erase.revision)
+        } else {
+            other.get_rank() < delete.get_rank()
+        };
+        other.get_operation().has_content() && is_hidden
     };
     stored.iter().copied().find(is_below).filter(|_| !stored.iter().any(is_later_delete))
 }

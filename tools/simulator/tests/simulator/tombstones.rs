@@ -5,12 +5,15 @@ use std::ops::Range;
 use std::time::Duration;
 
 use recallstore_model::ErrorCode::NotFound;
-use recallstore_model::ImportOutcome::{self, Created, Deleted};
+use recallstore_model::ImportOutcome::{self, Created, Deleted, Erased};
 use recallstore_model::{Entry, OperationKind, Token};
-use recallstore_replica::{Directory, ExecutionMode, Readiness, Settings, Trace, Worker};
-use recallstore_simulator::{Crash, Image, Parameters, Simulation, get_count};
+use recallstore_replica::{
+    Directory, ExecutionMode, Operation, Readiness, Settings, Trace, Worker,
+};
+use recallstore_simulator::{Crash, Image, Parameters, RetryStyle, Simulation, get_count};
 
 use crate::compaction::delete_memory;
+use crate::retries::build_memory;
 use crate::{
     SECOND, UNTIL_HEALED, build_text_update, execute_operation, put_memories, send_attempt,
 };
@@ -368,4 +371,76 @@ fn a_snapshot_that_starts_during_a_vote_on_the_horizon_makes_no_current_disk_obs
         outcomes.extend(OUTCOMES.into_iter().filter(|message| get_count(message) > 0));
     }
     assert_eq!(outcomes, OUTCOMES.into());
+}
+
+fn erase_assistant(cluster: &mut Simulation, node: usize) {
+    let erase = cluster.begin_erase();
+    cluster.complete_write(erase, node).unwrap();
+}
+
+#[test]
+fn the_header_of_an_erased_memory_is_dropped_and_an_import_stays_refused() {
+    let mut cluster = start_with_horizon(&[2, 1]);
+    erase_assistant(&mut cluster, 0);
+    cluster.run_for(RETENTION);
+    assert!(read_trace(&cluster, 1, "drink").is_some());
+    cluster.check_tombstones_are_dropped();
+    assert!(read_trace(&cluster, 1, "drink").is_none());
+    assert_eq!(import_memory(&mut cluster, 1, "drink", "water"), Erased);
+    cluster.replace_disk(2);
+    cluster.check_recovery();
+    assert_eq!(import_memory(&mut cluster, 2, "drink", "water"), Erased);
+    cluster.put_memory(2, "drink", "coffee").unwrap();
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(0, "drink").unwrap(), "coffee");
+}
+
+/// Compaction keeps only some erases, and the latest one never expires here.
+#[test]
+fn the_headers_of_an_assistant_that_is_erased_regularly_are_dropped() {
+    let mut cluster = start_with_horizon(&[2]);
+    for _ in 0..20 {
+        erase_assistant(&mut cluster, 0);
+        cluster.run_for(RETENTION / 2);
+    }
+    assert!((0..2).all(|node| read_trace(&cluster, node, "drink").is_none()));
+}
+
+/// Returns the id of a memory whose add was repeated by a region that lacked it and its erase.
+fn repeat_erased_add(cluster: &mut Simulation) -> String {
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    let add = cluster.begin_batch(vec![Operation::Add { memory: build_memory("rice") }]);
+    cluster.set_retry_style(add, RetryStyle::OpaqueKey);
+    send_attempt(cluster, add, 0).unwrap();
+    erase_assistant(cluster, 0);
+    send_attempt(cluster, add, 2).unwrap().receipts.remove(0).id
+}
+
+#[test]
+fn an_erased_header_stays_while_a_disk_stores_the_repeat_of_its_add() {
+    let mut cluster = start_with_horizon(&[2, 2]);
+    let id = repeat_erased_add(&mut cluster);
+    cluster.starve_worker(3, Worker::Compact, 10 * RETENTION);
+    cluster.heal_network();
+    cluster.run_for(9 * RETENTION);
+    assert!(get_count("found a stored version that only an erased one hides") > 0);
+    assert!(read_trace(&cluster, 0, &id).is_some());
+    cluster.run_for(10 * RETENTION);
+    assert!((0..4).all(|node| read_trace(&cluster, node, &id).is_none()));
+    cluster.replace_disk(1);
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(1, &id), Err(NotFound));
+}
+
+#[test]
+fn an_update_of_a_repeated_erased_add_stays_hidden_and_blocks_no_other_drop() {
+    let mut cluster = start_with_horizon(&[2, 2]);
+    let id = repeat_erased_add(&mut cluster);
+    execute_operation(&mut cluster, 2, build_text_update(&id, "noodles"));
+    cluster.check_recovery();
+    cluster.check_tombstones_are_dropped();
+    assert!(read_trace(&cluster, 0, "drink").is_none());
+    cluster.replace_disk(1);
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(1, &id), Err(NotFound));
 }

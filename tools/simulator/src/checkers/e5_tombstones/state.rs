@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use recallstore_model::{CheckpointRecord, OperationKind, Timestamp, VersionVector};
 
-use crate::model::{EntryId, Memory, Record};
+use crate::model::{EntryId, Memory, Model, Record};
 
 #[derive(Default)]
 pub struct Tombstones {
     pub(super) checkpoints: Vec<(EntryId, CheckpointRecord)>,
     /// For each of `checkpoints`, the number of nodes that existed when it was written.
     pub(super) node_counts: Vec<usize>,
-    /// The deletes that a replica has removed although no later delete superseded them.
+    /// The deletes and erased versions that a replica has removed although nothing superseded them.
     pub(super) dropped: BTreeSet<EntryId>,
 }
 
@@ -45,10 +45,19 @@ impl Tombstones {
         effective.map(|record| record.horizon).max().unwrap_or_default()
     }
 
-    /// Whether `record` is a delete below the horizon of a checkpoint for which `is_included` holds.
-    pub fn is_below_horizon(&self, record: &Record, is_included: impl Fn(EntryId) -> bool) -> bool {
-        record.get_operation() == OperationKind::Delete
-            && self.iter_records(is_included).any(|each| record.generation < each.horizon)
+    /// Whether `record` is a delete or an erased version below the horizon of a checkpoint for which
+    /// `is_included` holds.
+    pub fn is_below_horizon(
+        &self,
+        model: &Model,
+        record: &Record,
+        is_included: impl Fn(EntryId) -> bool,
+    ) -> bool {
+        let time = match record.get_operation() {
+            OperationKind::Delete => Some(record.generation),
+            _ => find_first_erase(model, record).map(|erase| erase.revision.max(record.revision)),
+        };
+        time.is_some_and(|time| self.iter_records(is_included).any(|each| time < each.horizon))
     }
 
     pub(super) fn iter_records(
@@ -57,4 +66,12 @@ impl Tombstones {
     ) -> impl Iterator<Item = &CheckpointRecord> {
         self.checkpoints.iter().filter(move |(id, _)| is_included(*id)).map(|(_, record)| record)
     }
+}
+
+/// Returns the earliest erase that hides the add, put or update `record` by its own creation.
+pub(super) fn find_first_erase<'a>(model: &'a Model, record: &Record) -> Option<&'a Record> {
+    let erases = model.iter_written_versions(record.entry.as_entry().assistant(), "");
+    (erases.filter(|erase| !model.dropped.contains(&erase.get_id())))
+        .filter(|erase| record.get_operation().has_content() && record.creation < erase.revision)
+        .last()
 }
