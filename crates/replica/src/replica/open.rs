@@ -143,7 +143,7 @@ impl Replica {
         let sweeper = ExpirySweeper::new(&components);
         let repairer = Repairer::new(&components, stored_repairs, now);
         let replica = Self {
-            conflicts: ConflictTracker::new(&snapshot, &volume, settings.conflict_index_capacity),
+            conflicts: ConflictTracker::open(&snapshot, &volume, settings),
             checkpointer: Checkpointer::open(config.clone(), volume.clone(), store.clone())?,
             time_recorder: Mutex::new(time_recorder),
             log: CommitLog::new(volume.clone(), writer, log_markers),
