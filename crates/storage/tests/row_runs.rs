@@ -140,7 +140,8 @@ fn create_compacted_store() -> Store {
 fn after_a_merge_a_scan_reads_one_row_for_each_deleted_id() {
     let mut store = create_compacted_store();
     store.merge_runs(&VersionVector::default());
-    let rows: Vec<Row> = RowRun::scan_operations(&store.runs, RowKey::MIN).try_collect().unwrap();
+    let rows: Vec<Row> =
+        RowRun::scan_operations(&store.runs, RowKey::MIN, 0).try_collect().unwrap();
     assert_eq!(rows.len() as u64, ID_COUNT);
     assert!(rows.is_sorted());
     for row in rows {

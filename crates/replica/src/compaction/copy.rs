@@ -51,8 +51,12 @@ fn is_confirmed(
     let Some(creation) = supersession.erased_creation else { return Ok(true) };
     let (key, mode) = (RowKey::for_erase(entry.assistant()), ExecutionMode::Blocking);
     if supersession.form == StoredForm::CompactedRange {
-        let erases =
-            snapshot.rows().select_rows(key, |row| supersession.is_superseder(row), 1, mode)?;
+        let erases = snapshot.rows().select_rows(
+            key,
+            |row| row.version.entry_id() == supersession.superseder,
+            1,
+            mode,
+        )?;
         return Ok(!erases.is_empty());
     }
     let erase = snapshot.rows().find_winner(key, mode)?;

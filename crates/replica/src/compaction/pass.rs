@@ -164,7 +164,7 @@ impl PassRunner {
             },
             Phase::Scanning(scan) => {
                 *scanned_end = snapshot.layout.flushed_range().end;
-                let result = scan.scan_next_keys(snapshot);
+                let result = scan.scan_next_keys(snapshot, settings.estimate_page_cache_bytes());
                 if let Some(segments) = &mut pass.header_segments {
                     segments.extend(std::mem::take(&mut scan.header_segments));
                 }

@@ -25,6 +25,7 @@ pub(super) struct MeasurementPass {
     /// The time of the latest checkpoint.
     previous_time: Timestamp,
     erased_versions: ErasedVersionSearch,
+    page_cache_bytes: u64,
 }
 
 enum Stage {
@@ -54,7 +55,14 @@ impl MeasurementPass {
         let round = context.update_replicator(Replicator::start_replication_round)?;
         let time = round.complete_before() - settings.compute_max_backdating();
         let erased_versions = ErasedVersionSearch::default();
-        Some(Self { round, stage: Stage::FirstRound, time, previous_time, erased_versions })
+        Some(Self {
+            round,
+            stage: Stage::FirstRound,
+            time,
+            previous_time,
+            erased_versions,
+            page_cache_bytes: settings.estimate_page_cache_bytes(),
+        })
     }
 
     pub fn advance_pass(
@@ -125,7 +133,10 @@ impl MeasurementPass {
         start: RowKey,
     ) -> StorageResult<Option<RowKey>> {
         let (mut key, mut delete_time) = (start, None);
-        for (index, row) in RowRun::scan_operations(&snapshot.layout.row_runs, start).enumerate() {
+        for (index, row) in
+            RowRun::scan_operations(&snapshot.layout.row_runs, start, self.page_cache_bytes)
+                .enumerate()
+        {
             let row = row?;
             if row.key != key {
                 if index >= STEP_ROW_COUNT {

@@ -129,7 +129,8 @@ impl RowRunBuilder {
     }
 
     fn write_pages(&mut self, section: usize) -> StorageResult<()> {
-        self.unfiltered_keys.drain(..).for_each(|(hash, class)| self.filter.insert(hash, class));
+        self.filter.insert_keys(&self.unfiltered_keys);
+        self.unfiltered_keys.clear();
         let (rows, mut page) = (&mut self.unwritten_rows[section], Vec::new());
         for page_rows in rows.chunks(PAGE_ROW_COUNT) {
             encode_page(page_rows, &mut page);
