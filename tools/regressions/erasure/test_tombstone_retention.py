@@ -1,4 +1,4 @@
-"""Deletes leave every file after the tombstone retention, and no old disk revives a memory."""
+"""Deleted and erased ids leave after the tombstone retention, and no old disk revives a memory."""
 
 import asyncio
 import re
@@ -65,6 +65,35 @@ async def test_a_delete_is_dropped_and_an_import_then_creates_its_id(tmp_path):
         for replica in cluster.replicas:
             assert (await client.get_memory(replica, DELETED_ID))["text"] == "water"
             assert (await cluster.post_until_accepted(replica, "/v1/audit"))["violations"] == []
+
+
+async def test_the_ids_of_an_erased_assistant_are_dropped_and_an_import_stays_refused(tmp_path):
+    async with run_cluster(tmp_path, tuning=TUNING) as cluster:
+        client, (first, second, third) = ApiClient(cluster), cluster.replicas
+        await client.put_memory(first, DELETED_ID, "tea")
+        await client.commit_batch(first, [{"op": "add", "text": "coffee"}] * 1000)
+        await client.erase_assistant(first)
+        await client.put_memory(first, "kept", "milk")
+        await cluster.wait_until_replicated()
+        for replica in cluster.replicas:
+
+            async def has_no_tombstones(each=replica):
+                is_stored = each.find_files(DELETED_ID.encode())
+                return not is_stored and await fetch_metric(cluster, each, "tombstones") == 0
+
+            await cluster.wait_until(f"drop on {replica.name}", has_no_tombstones)
+            assert await fetch_metric(cluster, replica, "id_memory_bytes") < 2000
+        await cluster.restart_without_data(third)
+
+        body = {"memories": [{"id": DELETED_ID, "text": "water"}]}
+        for replica in cluster.replicas:
+            response = await client.send_until_ok(replica, "POST", "import", body)
+            assert response["outcomes"] == ["erased"]
+            assert await client.list_ids(replica) == ["kept"]
+            assert (await cluster.post_until_accepted(replica, "/v1/audit"))["violations"] == []
+        await client.put_memory(second, DELETED_ID, "juice")
+        await cluster.wait_until_replicated()
+        assert (await client.get_memory(third, DELETED_ID))["text"] == "juice"
 
 
 async def test_a_disk_from_before_the_horizon_is_refused(tmp_path):
