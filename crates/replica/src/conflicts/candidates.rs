@@ -18,6 +18,8 @@ pub(super) struct Candidates {
     batches: VecDeque<Batch>,
     /// The set lacks some memories with concurrent writes in this prefix.
     omitted: Option<LogPrefix>,
+    /// The set may lack the memories whose concurrent writes are in this vector, since they had aged.
+    removed: VersionVector,
     capacity: usize,
 }
 
@@ -32,7 +34,23 @@ struct Batch {
 
 impl Candidates {
     pub fn new(capacity: usize) -> Self {
-        Self { batches: VecDeque::new(), omitted: None, capacity }
+        Self {
+            batches: VecDeque::new(),
+            omitted: None,
+            removed: VersionVector::default(),
+            capacity,
+        }
+    }
+
+    /// Returns an empty set that continues one with `removed`. A restart can reduce the ages, so it
+    /// has an omission until `removed` has aged again.
+    pub fn with_removed(capacity: usize, removed: VersionVector) -> Self {
+        let omitted = Some(LogPrefix { watermark: removed.clone(), ..LogPrefix::default() });
+        Self { omitted, removed, ..Self::new(capacity) }
+    }
+
+    pub fn removed(&self) -> &VersionVector {
+        &self.removed
     }
 
     /// Yields the keys in ascending order, unless the set omits some that are not aged.
@@ -64,9 +82,12 @@ impl Candidates {
     }
 
     pub fn remove_aged_keys(&mut self, aged: &VersionVector) {
-        self.omitted.take_if(|prefix| prefix.is_covered_by(aged));
-        while self.batches.front().is_some_and(|batch| batch.prefix.is_covered_by(aged)) {
-            self.batches.pop_front();
+        let omitted = self.omitted.take_if(|prefix| prefix.is_covered_by(aged));
+        let batches = std::iter::from_fn(|| {
+            self.batches.pop_front_if(|batch| batch.prefix.is_covered_by(aged))
+        });
+        for prefix in omitted.into_iter().chain(batches.map(|batch| batch.prefix)) {
+            self.removed.extend(prefix.watermark.iter());
         }
     }
 
