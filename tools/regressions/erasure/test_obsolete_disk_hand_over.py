@@ -1,5 +1,7 @@
 """The writes that only obsolete disks held had no way back into their cluster."""
 
+import pytest
+
 from tools.blackbox.tests.scenario import isolate_region
 from tools.regressions.erasure.test_tombstone_retention import (
     DELETED_ID,
@@ -7,6 +9,7 @@ from tools.regressions.erasure.test_tombstone_retention import (
     delete_until_dropped,
     wait_until_obsolete,
 )
+from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ApiClient, kill_replicas, run_cli, run_cluster
 
 EXPIRY = "2100-01-01T00:00:00Z"
@@ -118,3 +121,37 @@ async def test_obsolete_disks_hand_over_their_writes_and_revive_nothing(tmp_path
         await delete_until_dropped(cluster)
         await cluster.restart_without_data(member)
         await check_replicas()
+
+
+@pytest.mark.parametrize(
+    "is_shared",
+    [True, pytest.param(False, marks=mark_known_issue("no disk knows of the dropped delete"))],
+)
+async def test_an_old_put_revives_no_memory_whose_delete_is_dropped(tmp_path, is_shared):
+    options = {"region_count": 2, "replicas_per_region": 2, "tuning": TUNING}
+    async with run_cluster(tmp_path, **options) as cluster:
+        client, member, old = ApiClient(cluster), cluster.replicas[0], cluster.get_region("r2")
+        if is_shared:
+            await client.put_memory(member, DELETED_ID, "tea")
+        await client.put_memory(member, "put-again", "tea")
+        await client.delete_memory(member, "put-again")
+        await cluster.wait_until_replicated()
+        old_path, current_path = tmp_path / "old", tmp_path / "current"
+        with isolate_region(cluster, "r2"):
+            for memory_id in DELETED_ID, "put-again":
+                await client.put_memory(old[0], memory_id, "coffee")
+            await cluster.run_until_success(old[0], "backup", "create", old_path, "--allow-stale")
+            await swap_disks(old)
+        await delete_until_dropped(cluster)
+        await cluster.run_until_success(member, "backup", "create", current_path)
+        await old[0].kill()
+        await old[0].delete_data()
+        arguments = "restore", "replica", current_path, f"--config={old[0].config_path}"
+        result = await run_cli(cluster, None, *arguments, f"--hand-over={old_path}")
+        assert result.returncode == 0, result.stderr
+        old[0].start()
+        await cluster.wait_until_replicated()
+        id_lists = [await client.list_ids(replica) for replica in cluster.replicas]
+        with check_promise():
+            assert id_lists == [["put-again"]] * len(id_lists)
+        assert f'stay as they are:\n  "ada" "{DELETED_ID}"' in result.stderr

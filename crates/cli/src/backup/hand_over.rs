@@ -31,6 +31,15 @@ struct MemoryVersions {
     created_generation: Option<Timestamp>,
     /// The greatest version in the current backup, and whether it has content.
     current: Option<(Version, bool)>,
+    /// The same for the entries of the old disks that the cluster has held too.
+    shared: Option<(Version, bool)>,
+}
+
+impl MemoryVersions {
+    /// Returns whether the memory was live in the cluster, which has since dropped its delete.
+    fn has_dropped_delete(&self) -> bool {
+        self.current.is_none() && self.shared.is_some_and(|(_, has_content)| has_content)
+    }
 }
 
 /// The form in which the cluster gets one entry.
@@ -97,6 +106,14 @@ impl HandOver {
                 Ok(())
             };
             read_backup(archive, scratch_directory, record_frames).await?;
+        }
+        // A shared entry precedes the missing ones of its memory, so it needs a second pass.
+        for path in paths {
+            let record_frames = |frames: &Entries| {
+                frames.iter().for_each(|entry| this.record_shared_entry(entry));
+                Ok(())
+            };
+            ArchiveReader::open(path, ArchiveKind::Backup)?.read_frames(record_frames).await?;
         }
         Ok(this)
     }
@@ -171,6 +188,16 @@ impl HandOver {
         }
     }
 
+    fn record_shared_entry(&mut self, entry: Entry<'_>) {
+        if !self.is_missing(entry)
+            && !entry.is_compacted_range()
+            && let Some(memory) = self.memories.get_mut(&entry.vector_id())
+        {
+            memory.shared =
+                memory.shared.max(Some((entry.version(), entry.operation().has_content())));
+        }
+    }
+
     /// Returns the entry with the sequences of `entry`, and may push a frame to `copies`.
     fn convert_entry(&mut self, entry: Entry<'_>, copies: &mut Vec<Entries>) -> OwnedEntry {
         // A compacted range can start with entries that the cluster holds.
@@ -207,6 +234,8 @@ impl HandOver {
         }
         let memory = &self.memories[&entry.vector_id()];
         let is_last_generation = generation == memory.old_generation;
+        let is_created =
+            entry.creation() >= horizon || memory.created_generation == Some(generation);
         let superseder = match memory.current {
             Some((version, _)) if version.generation > generation => version.entry_id(),
             // A stored version shows that no delete above it was dropped.
@@ -215,10 +244,9 @@ impl HandOver {
             _ if !is_last_generation || entry.is_header_only() => {
                 return Conversion::Remove(Dependencies::default());
             }
-            _ if entry.creation() >= horizon || memory.created_generation == Some(generation) => {
-                return Conversion::Raise;
-            }
-            // The cluster held the memory that this entry updates, and has dropped its delete.
+            _ if is_created && !memory.has_dropped_delete() => return Conversion::Raise,
+            // The cluster held the memory that this entry changes, and has dropped its delete. The
+            // time of that delete is unknown, so it counts as later than a put below the horizon.
             _ => {
                 self.checkpoints.iter_horizons().next().expect("the horizon is above zero").entry_id
             }
