@@ -15,7 +15,7 @@ from tools.harness.disk import run_command
 from tools.harness.network import LOOPBACK, Network
 from tools.harness.ports import reserve_ports
 from tools.harness.recording import Json, Recorder
-from tools.harness.replica import Replica
+from tools.harness.replica import DATA_DIRECTORY, Replica
 from tools.harness.sharded_cluster import ShardedCluster, create_http_session, route_through_proxies
 
 REGION_DELAY_S = 0.02
@@ -27,17 +27,26 @@ class GrowingCluster(ShardedCluster):
     recorder: Recorder
     tuning: Json
     growth_process: subprocess.Popen[bytes] | None = None
+    drained_region: str | None = None
+    """The region whose clients have moved to the others."""
 
-    def start_replica(self, name: str, url: str) -> None:
-        replica = Replica(get_binary(), self.directory / name, name.split("-")[0], self.recorder)
-        route_through_proxies(replica, self.network)
+    def start_replica(self, name: str, url: str, binary: Path | None = None) -> None:
+        region = name.split("-")[0]
+        replica = Replica(binary or get_binary(), self.directory / name, region, self.recorder)
+        if not binary:
+            # Releases before 0.5.0 refuse the table `peer_addresses`.
+            route_through_proxies(replica, self.network)
         with replica.edit_config() as config:
+            config["data_directory"] = DATA_DIRECTORY
             config["tuning"] = BASE_TUNING | self.tuning
         replica.start()
         self.urls[name], self.replicas[name] = url, replica
 
+    def list_serving_replicas(self) -> list[str]:
+        return [name for name, each in self.replicas.items() if each.region != self.drained_region]
+
     def choose_replica(self, rng: random.Random) -> str:
-        return rng.choice(list(self.replicas))
+        return rng.choice(self.list_serving_replicas())
 
     def list_region(self, region: str) -> list[str]:
         """Includes the replicas that a later growth adds."""

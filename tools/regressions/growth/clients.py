@@ -54,13 +54,14 @@ class Client:
         self, path: str, body: Json | None, headers: dict[str, str], name: str | None = None
     ) -> Response:
         """Sends a GET if `body` is None, and otherwise a POST."""
-        name = name or self.cluster.choose_replica(self.rng)
+        name, start = name or self.cluster.choose_replica(self.rng), time.monotonic()
         method, url = "GET" if body is None else "POST", self.cluster.urls[name] + path
         try:
             async with self.cluster.http.request(
                 method, url, json=body, headers=headers, timeout=ATTEMPT_TIMEOUT
             ) as raw:
-                content, shard_id = json.loads(await raw.read()), raw.headers.get("Recall-Shard")
+                content = json.loads(await raw.read())
+                shard_id = raw.headers.get("Recall-Shard", "s")
                 response = Response(name, raw.status, content, shard_id)
                 response_time = int(raw.headers.get("Recall-Time", 0))
                 self.version_time = max(self.version_time, response_time)
@@ -70,6 +71,9 @@ class Client:
         except (aiohttp.ClientError, TimeoutError):
             response = Response(name, NO_RESPONSE)
         self.counts[response.get_error_code()] += 1
+        self.cluster.recorder.record_control(
+            "attempt", start=start, request=[path, body, headers], response=vars(response)
+        )
         return response
 
     async def send_until_final(
@@ -242,9 +246,9 @@ class ArchiveReader(Client):
             path = f"/v1/assistants/-/batch?assistant={assistant}"
             await self.fetch_answer(path, {"operations": puts}, {})
 
-    async def record_answers(self) -> None:
+    async def record_answers(self, queries: list[Json]) -> None:
         selection = {"assistant_prefix": "u/", "filter": {"session": "archive"}}
-        for query in {"text": "record 7"}, {"keywords": "record 11"}:
+        for query in queries:
             body = selection | query | {"k": 20}
             response = await self.fetch_answer("/v1/search", body, {})
             self.expected_pages[json.dumps(["/v1/search", body])] = response.body["results"]

@@ -1,0 +1,1 @@
+"""The upgrade of a cluster that an earlier release created."""
