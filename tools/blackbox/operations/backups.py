@@ -38,8 +38,21 @@ class Backups:
         arguments = "restore", "replica", path, f"--config={target.config_path}"
         await asyncio.to_thread(run_command, cluster.binary, *arguments)
         await cluster.restart_replica(target)
-        await self._injector.run_disrupted(cluster.wait_until_ready(target), target)
+        await self._injector.run_disrupted(self._wait_until_restored(target), target)
         return True
+
+    async def _wait_until_restored(self, target: Replica) -> None:
+        """Refills `target` if a short tombstone retention has made its backup obsolete (E5)."""
+        cluster = self._cluster
+
+        def is_decided(status: Json) -> bool:
+            is_obsolete = "obsolete disk" in (status["refusal_cause"] or "")
+            return status["state"] == "ready" or (is_obsolete and cluster.options.drops_tombstones)
+
+        status = await cluster.wait_for_status(target, "ready state", is_decided)
+        if status["state"] != "ready":
+            await cluster.restart_without_data(target)
+            await cluster.wait_until_ready(target)
 
     async def restore_cluster(self) -> bool:
         path = await self._take_backup()
