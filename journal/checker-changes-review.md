@@ -129,3 +129,28 @@ A fifth model read these, none of which it had written.
 | `test_replacing_import_loses_to_an_update_of_the_embedding` expects the metadata among the lost fields. | Right, and now stricter | Both imports had empty metadata, so the test could not show that the report was true. They now differ, and the first must survive. |
 | The hook of `test_delete_during_a_removal_of_the_other_link_removes_entity` deletes the second memory only once. | The hook is right, but the test had lost its subject. | The ETag now makes the removal start again. With the check after a patch disabled, all 14 tests of links and entities in that file still passed. The test now also runs the removal without an ETag, and fails without that check. |
 | The rewritten planted bug `embedding-beats-text-edit` | Caught | Seed 14 violated C4. |
+
+- The simulator's C5 checker follows [the new rule for imports](bugs/imports-lose-to-each-other.md), and no longer requires the report of an update that lost to its own batch.
+- `test_replacing_import_loses_to_an_update_of_the_embedding` expects the metadata among the lost fields.
+- The hook of `test_delete_during_a_removal_of_the_other_link_removes_entity` deletes the second memory only once, because the removal is now planned again.
+
+# The changes up to `80e76c8a`
+
+A fifth model read these changes, none of which it had written. It planted no bug in the simulator, so its verdicts on the checkers rest on reading.
+
+| Change | Verdict | Evidence, and what it misses |
+|---|---|---|
+| `access.rs` lists the routes from `/openapi.json`, and two tests that scraped the router's source are deleted. | As strict, after one addition | The router and the document come from one table, so no path can be in only one. But the document has only an endpoint's first method, so a second one would have been routed, undocumented and untested. A new test allows only `HEAD` there. 13,086 unusual requests [got the answers of 0.4.0](release-checks.md), up to the choice among 400, 404 and 405. |
+| The conformance hook matches the reworded 428. | As strict | The new pattern matches one message, as the old one did. |
+| E1 accepts a range whose superseder was lost later. | As strict | The loss must follow the removal, and a first removal still cannot rely on a lost entry. |
+| The model gives up a version with its lost superseder. | As strict | No member may store its header, and E1 has checked each removal when it happened. |
+| S7 ignores the copies of a sibling shard. | As strict | No member can fetch them (P1). |
+| W5's bound grows by the member changes of the current backlog. | As strict | W5 exempts them. The allowance is their exact size, and ends with the backlog. |
+| The simulated client adds a required token part. | As strict for S3 | It does so within the first attempt, so no fault can fall between the refusal and the repeat. |
+| E5 checks the clean time at each append, and old disks from before the first checkpoint are no longer marked as copies. | Stricter | Both only add cases. |
+| C5 and the model follow the new rule for imports. | Follows the product | `get_merge_rank` is the product's rule again, so an error in that rule would pass. It no longer requires the report of an update that lost to its own batch, and no assertion names such a report as wrong. |
+| S1, C4, W3, W6 and the erase count omit expired memories. | Too weak in one point | They take the date from the response or the replica's clock. Nothing compares a read's date with that clock, so a read with an outdated date would pass. The leases of the black-box check trust `read_at` in the same way. |
+| R3 excuses different answers while the replicas' dates disagree on an expiry. | Wider than needed | One such memory excuses every query, also those of other assistants and the list of conflicts. S1 still checks each answer. |
+| C5 expects no report for the delete of an expired memory. | As strict only together with X2 | X2 requires that a put, or an update in time, survives that delete. It skips updates if all clocks were ahead, and those are then lost without a report. |
+| T3 allows `idempotency_conflict` for a timestamped key after an expiry. | Weaker than T2 with a short retention | It needs only the history retention to pass, although such a key lives for at least an hour. The two are equal by default. |
+| S7 compares no memory that has ever had an expiry before and after a repair. | Wider than needed | Only one that expires during the repair can change. Seeds without expiry are not affected. |

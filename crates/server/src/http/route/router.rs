@@ -108,6 +108,14 @@ mod tests {
         }
     }
 
+    /// The OpenAPI document, and the tests that list routes from it, have only the first method.
+    #[test]
+    fn an_endpoint_has_no_second_method_but_head() {
+        for Endpoint { methods, template, .. } in ENDPOINTS {
+            assert!(matches!(methods, [_] | ["GET", "HEAD"]), "{template} has {methods:?}");
+        }
+    }
+
     #[test]
     fn a_normalized_path_reaches_no_other_write() {
         for Endpoint { methods, template, .. } in ENDPOINTS {
