@@ -130,13 +130,9 @@ A fifth model read these, none of which it had written.
 | The hook of `test_delete_during_a_removal_of_the_other_link_removes_entity` deletes the second memory only once. | The hook is right, but the test had lost its subject. | The ETag now makes the removal start again. With the check after a patch disabled, all 14 tests of links and entities in that file still passed. The test now also runs the removal without an ETag, and fails without that check. |
 | The rewritten planted bug `embedding-beats-text-edit` | Caught | Seed 14 violated C4. |
 
-- The simulator's C5 checker follows [the new rule for imports](bugs/imports-lose-to-each-other.md), and no longer requires the report of an update that lost to its own batch.
-- `test_replacing_import_loses_to_an_update_of_the_embedding` expects the metadata among the lost fields.
-- The hook of `test_delete_during_a_removal_of_the_other_link_removes_entity` deletes the second memory only once, because the removal is now planned again.
-
 # The changes up to `80e76c8a`
 
-A fifth model read these changes, none of which it had written. It planted no bug in the simulator, so its verdicts on the checkers rest on reading.
+A sixth model read these changes, none of which it had written. It planted no bug in the simulator, so its verdicts on the checkers rest on reading.
 
 | Change | Verdict | Evidence, and what it misses |
 |---|---|---|
@@ -154,3 +150,7 @@ A fifth model read these changes, none of which it had written. It planted no bu
 | C5 expects no report for the delete of an expired memory. | As strict only together with X2 | X2 requires that a put, or an update in time, survives that delete. It skips updates if all clocks were ahead, and those are then lost without a report. |
 | T3 allows `idempotency_conflict` for a timestamped key after an expiry. | Weaker than T2 with a short retention | It needs only the history retention to pass, although such a key lives for at least an hour. The two are equal by default. |
 | S7 compares no memory that has ever had an expiry before and after a repair. | Wider than needed | Only one that expires during the repair can change. Seeds without expiry are not affected. |
+| The black-box check prefers an attempt whose ETag fits when it attributes a commit. | Slightly weaker | It changes only the order of the attempts without a response. A conditional update that lands on the wrong generation now passes if it has no response and another such attempt could have written the entry, even with other values. An acknowledged one is still checked. |
+| It counts a delete by filter among what its session can have seen. | As strict | The token of an acknowledged request covers its entries (S3), so that put is not concurrent. The opposite check, that a session's own delete is never reported, still uses only what was certainly seen. |
+
+That model's own change, which nobody else has read: with `--tombstone-retention`, the operation `restore_replica` refills a replica that reports an obsolete disk. It used to time out there.

@@ -64,4 +64,4 @@ The proof assumes that versions have one fixed order. W4 does not exclude a desi
 - Every add keeps generation zero. A tombstone below the horizon hides nothing, but still refuses an import. It is dropped one retention later, when every usable disk knows that.
 - Then the order of rows, the index's merges, the cached views and compaction would all depend on the horizon of the snapshot that reads them. A state would no longer be a function of its entries alone (C1), and tombstones would stay twice as long.
 
-That was not built. The window is one message delay, four times in a retention. It also needs one id that both sides create, and the loser is reported, as for two puts.
+That was not built. The window is one message delay and [the 10 s until the horizon takes effect](release-checks.md#findings), four times in a retention. It also needs one id that both sides create, and the loser is reported, as for two puts.

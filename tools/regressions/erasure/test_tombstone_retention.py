@@ -4,6 +4,8 @@ import asyncio
 import re
 import urllib.request
 
+from tools.blackbox.tests.scenario import isolate_region
+from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ApiClient, kill_replicas, run_cli, run_cluster
 
 TUNING = {
@@ -200,3 +202,32 @@ async def test_a_cluster_without_a_current_disk_is_restored_from_a_stale_backup(
         await delete_until_dropped(cluster)
         for replica in cluster.replicas:
             assert await client.list_ids(replica) == ["kept"]
+
+
+@mark_known_issue("a horizon takes effect between the imports", is_deterministic=False)
+async def test_an_import_that_is_repeated_across_a_partition_undoes_no_update(tmp_path):
+    # A horizon takes effect one key lifetime after its checkpoint.
+    key_lifetime_s = 4
+    tuning = TUNING | {"min_key_lifetime_seconds": key_lifetime_s}
+    async with run_cluster(
+        tmp_path, region_count=2, replicas_per_region=2, tuning=tuning
+    ) as cluster:
+        client, first, second = ApiClient(cluster), cluster.replicas[0], cluster.replicas[-1]
+        body = {"memories": [{"id": "drink", "text": "tea"}]}
+        await cluster.wait_until(
+            "horizon", lambda: fetch_metric(cluster, first, "horizon_age_seconds")
+        )
+        # Only checkpoints are written, and the next one names a new horizon.
+        watermark = (await cluster.wait_until_ready(second))["watermark"]
+        await cluster.wait_for_status(
+            second, "checkpoint", lambda status: status["watermark"] != watermark
+        )
+        with isolate_region(cluster, "r2"):
+            await client.send_until_ok(second, "POST", "import", body)
+            await client.patch_memory(second, "drink", {"metadata_patch": {"pinned": True}})
+            await asyncio.sleep(key_lifetime_s)
+            await client.send_until_ok(first, "POST", "import", body)
+        await cluster.wait_until_replicated()
+        memory = await client.get_memory(first, "drink")
+        with check_promise():
+            assert memory["metadata"] == {"pinned": True}
