@@ -60,5 +60,8 @@ class Causality:
             if isinstance(request, Read):
                 limit = np.maximum(limit, request.watermark)
             else:
-                limit = np.maximum(limit, origins.encode_watermark(dict(request.receipts)))
+                # A delete by filter has no receipts, but its token covers its entries.
+                written = request.commit if request.status == 200 else ()
+                entry_ids = sorted([*request.receipts, *(each.entry_id for each in written)])
+                limit = np.maximum(limit, origins.encode_watermark(dict(entry_ids)))
         return limit
