@@ -118,6 +118,12 @@ def test_overload_moves_only_the_refused_requests():
     assert load.count_attempts()[1] > 0.24 * load.call_count
 
 
+def test_the_other_replicas_take_all_requests_that_one_refuses():
+    refusal = build_refusal(429, "overloaded")
+    load = Load(lambda port, time: (0, refusal if port == 1 else SUCCESS), 6)
+    assert load.refusal_count == 0
+
+
 def test_general_overload_adds_few_attempts():
     load = Load(lambda port, time: (0, build_refusal(429, "overloaded")), 3)
     assert load.refusal_count == load.call_count

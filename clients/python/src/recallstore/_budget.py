@@ -17,8 +17,6 @@ class AttemptReason(enum.Enum):
     """A hedge, because the replica answers no request."""
     SLOW_REQUEST = enum.auto()
     """A hedge, although the replica answers other requests."""
-    OVERLOAD_FAILOVER = enum.auto()
-    """Another replica is tried after a refusal for lack of capacity."""
     OVERLOAD_RETRY = enum.auto()
     """Another round starts after a refusal for lack of capacity."""
     TOKEN_RETRY = enum.auto()
@@ -29,7 +27,6 @@ class AttemptReason(enum.Enum):
 LIMITS = {
     AttemptReason.SILENT_REPLICA: (500, 0.05),
     AttemptReason.SLOW_REQUEST: (50, 0.01),
-    AttemptReason.OVERLOAD_FAILOVER: (500, 0.1),
     AttemptReason.OVERLOAD_RETRY: (500, 0.05),
     AttemptReason.TOKEN_RETRY: (100, 0.01),
 }

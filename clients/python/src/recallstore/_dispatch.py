@@ -202,7 +202,7 @@ class Dispatch:
         endpoint, availability = self._select_endpoint(now)
         if endpoint and not self._is_retry_due:
             self._consider_hedge(endpoint, availability, now)
-        elif endpoint and self._try_withdraw_after_overload(AttemptReason.OVERLOAD_FAILOVER, now):
+        elif endpoint:
             self._start_attempt(endpoint, self._has_met_overload, now)
         else:
             self._finish_round(now)
@@ -215,7 +215,7 @@ class Dispatch:
         for rank, endpoint in enumerate(order):
             is_displaced = self._has_met_overload and self._is_retry_due
             if endpoint in excluded or (
-                is_displaced and not endpoint.limits[self._class].has_capacity(True, now)
+                is_displaced and not endpoint.limits[self._class].accepts_displaced_request(now)
             ):
                 continue
             availability = endpoint.get_availability(
@@ -291,11 +291,7 @@ class Dispatch:
             self._next_attempt_at = now + HEDGE_POLL_INTERVAL_S
 
     def _finish_round(self, now: float) -> None:
-        if (
-            self._failed
-            and not self._is_last_round
-            and self._try_withdraw_after_overload(AttemptReason.OVERLOAD_RETRY, now)
-        ):
+        if self._failed and not self._is_last_round and self._try_withdraw_retry(now):
             self._failed.clear()
             self._has_met_overload = False
             self._next_attempt_at = now + self._backoff_s * random.SystemRandom().uniform(0.5, 1)
@@ -306,12 +302,12 @@ class Dispatch:
         else:
             self._next_attempt_at = math.inf
 
-    def _try_withdraw_after_overload(self, reason: AttemptReason, now: float) -> bool:
+    def _try_withdraw_retry(self, now: float) -> bool:
         """A write in doubt needs no budget, unless a pending attempt can still show its outcome."""
         return (
             not self._has_met_overload
             or (not self._pending and self._request.is_in_doubt())
-            or self._dispatcher.budgets.try_withdraw_attempt(reason, now)
+            or self._dispatcher.budgets.try_withdraw_attempt(AttemptReason.OVERLOAD_RETRY, now)
         )
 
     def _handle_completion(self, attempt: Attempt, result: Response | NoResponse) -> Answer | None:

@@ -21,6 +21,8 @@ REQUEST_SPECIFIC_CODES = {
 ANSWERS_PER_REFUSAL = 20
 MIN_CONCURRENCY_LIMIT = 4
 CONCURRENCY_LIMIT_DURATION_S = 5.0
+# For this long after a refusal, a replica gets no request that another was too busy for.
+DISPLACEMENT_DELAY_S = 0.5
 # A client whose assistants are all outside the share of a `Recall-Warmup` header gets no newer one.
 WARMUP_SAMPLE_LIFETIME_S = 2.0
 
@@ -41,21 +43,27 @@ class ConcurrencyLimit:
         self.in_flight: set[object] = set()
         """Unlike a counter, a set stays exact when threads race."""
         self._limit = math.inf
-        self._expires_at = -math.inf
+        self._refused_at = -math.inf
 
     def has_capacity(self, is_displaced: bool, now: float) -> bool:
         """A displaced request finds cold caches, so it may use only half of the limit."""
         required_limit = (len(self.in_flight) + 1) * (2 if is_displaced else 1)
-        return now >= self._expires_at or self._limit >= required_limit
+        return self._get_limit(now) >= required_limit
+
+    def accepts_displaced_request(self, now: float) -> bool:
+        """Whether the replica has capacity to spare. Under a general overload none has."""
+        return now >= self._refused_at + DISPLACEMENT_DELAY_S and self.has_capacity(True, now)
 
     def record_answer(self) -> None:
         self._limit += 1 / ANSWERS_PER_REFUSAL
 
     def record_refusal(self, now: float) -> None:
         """The refused attempt must have left `in_flight`."""
-        limit = self._limit if now < self._expires_at else math.inf
-        self._limit = max(min(limit - 1, len(self.in_flight)), MIN_CONCURRENCY_LIMIT)
-        self._expires_at = now + CONCURRENCY_LIMIT_DURATION_S
+        self._limit = max(min(self._get_limit(now) - 1, len(self.in_flight)), MIN_CONCURRENCY_LIMIT)
+        self._refused_at = now
+
+    def _get_limit(self, now: float) -> float:
+        return self._limit if now < self._refused_at + CONCURRENCY_LIMIT_DURATION_S else math.inf
 
 
 class Endpoint:
