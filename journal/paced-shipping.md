@@ -21,6 +21,8 @@ If over a quarter of 100 ms was congested, the limit becomes half of the measure
 - A paced stream still sends twice what its origin adds. So a catch-up takes at most about as long as the outage, and a refill always ends.
 - **That floor was not enough.** A tester showed that it is zero once the writes have stopped, so searches alone held 381 MB to 15 MB/s, against the 60 s of guarantee R3.
   A stream now also sends its remainder evenly until a deadline: 40 s after its start, or 20 minutes if its receiver has an empty disk and thus no clients. So a heal too large for that time is not paced at all.
+- **Pacing can also prolong its own cause.** On sixty machines, a killed region needed 54 to 61 s to catch up, with receivers that were 56% idle. Its clients overloaded the sources meanwhile, and 12% of the operations failed.
+  That build had no deadline. A receiver that is not ready now gets one of 10 s, which leaves only a short backlog paced. This has not run on separate machines.
 - It also reads every 100 ms, so that its receiver detects no stall.
 
 ## Results

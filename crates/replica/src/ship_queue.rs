@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use recallstore_model::{Incarnation, LogPosition, Sequence};
-use recallstore_replication::{FrameSpan, Link, LogRead, RepairRequest};
+use recallstore_replication::{FrameSpan, Link, LogRead, RepairRequest, Replicator};
 use recallstore_storage::LogRange;
 
 use crate::ship_pacer::ShipPacer;
@@ -28,10 +28,37 @@ const CURSOR_LIFETIME: Duration = Duration::from_secs(1);
 const MIN_BACKLOG_BYTES: u64 = 32 << 20;
 /// A backlog is sent at least this many times as fast as its origin grows, so that it always ends.
 const MIN_CATCH_UP_FACTOR: u64 = 2;
-/// It is also sent fast enough to end in this time, because replicas must converge within 60 s (R3).
-const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(40);
-/// The same for a replica with an empty disk, which serves no client meanwhile.
-const MAX_REFILL_DURATION: Duration = Duration::from_mins(20);
+
+/// Why a receiver lacks entries, which decides for how long pacing may delay them.
+#[derive(Clone, Copy)]
+pub(crate) enum BacklogKind {
+    /// It was down or paused. Its clients are probably what congests the source, until it is ready.
+    Outage,
+    /// It was cut off, and serves. Replicas must converge within 60 s (R3).
+    Partition,
+    /// Its disk is new, so its backlog is far larger than the others.
+    Refill,
+}
+
+impl BacklogKind {
+    pub fn new(replicator: &Replicator, link: Link) -> Self {
+        if replicator.is_peer_bootstrapping(link) {
+            Self::Refill
+        } else if replicator.is_peer_ready(link) {
+            Self::Partition
+        } else {
+            Self::Outage
+        }
+    }
+
+    fn get_max_duration(self) -> Duration {
+        match self {
+            Self::Outage => Duration::from_secs(10),
+            Self::Partition => Duration::from_secs(40),
+            Self::Refill => Duration::from_mins(20),
+        }
+    }
+}
 
 pub(crate) enum ShipJob {
     Stream(LogRead),
@@ -152,7 +179,7 @@ impl ShipQueue {
         &mut self,
         read: &LogRead,
         progress: Option<StreamProgress>,
-        is_refill: bool,
+        kind: BacklogKind,
         congested_duration: Duration,
         now: Duration,
     ) {
@@ -162,7 +189,7 @@ impl ShipQueue {
         if progress.is_backlog() {
             self.pacer.record_read(progress.byte_count, congested_duration, now);
         }
-        let max_duration = if is_refill { MAX_REFILL_DURATION } else { MAX_CATCH_UP_DURATION };
+        let max_duration = kind.get_max_duration();
         let (deadline, required_count) = previous.map_or((now + max_duration, 0), |previous| {
             (previous.deadline, previous.count_required_entries(&progress, now))
         });
@@ -204,6 +231,7 @@ mod tests {
     use recallstore_model::Origin;
     use recallstore_replication::{Channel, Stream};
 
+    use super::BacklogKind::{Outage, Partition, Refill};
     use super::*;
 
     const LOG_END_MIB: u64 = 1000;
@@ -231,7 +259,7 @@ mod tests {
                 max_bytes: 1 << 20,
             };
             let progress = build_progress(position_mib, 0);
-            queue.finish_read(&read, Some(progress), false, Duration::ZERO, Duration::ZERO);
+            queue.finish_read(&read, Some(progress), Refill, Duration::ZERO, Duration::ZERO);
             queue.push_read(read);
         }
         queue
@@ -262,7 +290,7 @@ mod tests {
         let Some(ShipJob::Stream(last)) = queue.take_job(|_| false, Duration::ZERO) else {
             panic!("the last stream is never delayed");
         };
-        queue.finish_read(&last, None, false, Duration::ZERO, Duration::ZERO);
+        queue.finish_read(&last, None, Refill, Duration::ZERO, Duration::ZERO);
         assert_eq!(take_stream_numbers(&mut queue, Duration::ZERO), [0]);
     }
 
@@ -279,7 +307,7 @@ mod tests {
             let now = Duration::from_millis(time_ms);
             let ShipJob::Stream(read) = queue.take_job(|_| false, now)? else { return None };
             let progress = build_progress(position_mib, time_ms * new_entries_per_ms);
-            queue.finish_read(&read, Some(progress), false, now * u32::from(is_congested), now);
+            queue.finish_read(&read, Some(progress), Refill, now * u32::from(is_congested), now);
             queue.push_read(read);
             Some(())
         };
@@ -297,16 +325,17 @@ mod tests {
     /// Pacing once let searches alone stretch a heal far beyond the 60 s of R3.
     #[test]
     fn a_paced_backlog_ends_by_its_deadline() {
-        for (is_refill, expected_seconds) in [(false, 38..41), (true, 1100..1201)] {
+        for (kind, expected_seconds) in [(Outage, 9..11), (Partition, 38..41), (Refill, 1100..1201)]
+        {
             let (mut queue, mut unread_count) = (build_queue(&[(1, 10)]), 15_000_000);
             queue.cursors.clear();
             let mut now = Duration::ZERO;
             while unread_count > 0 {
-                now += Duration::from_millis(1);
+                now += Duration::from_micros(250);
                 let Some(ShipJob::Stream(read)) = queue.take_job(|_| false, now) else { continue };
                 unread_count -= 500;
                 let progress = StreamProgress { unread_count, ..build_progress(10, 0) };
-                queue.finish_read(&read, Some(progress), is_refill, now, now);
+                queue.finish_read(&read, Some(progress), kind, now, now);
                 queue.push_read(read);
             }
             assert!(expected_seconds.contains(&now.as_secs()), "{now:?}");

@@ -239,6 +239,11 @@ impl Replicator {
         report.is_some_and(|report| report.is_bootstrapping)
     }
 
+    /// Whether the peer of `link` has reported that it serves clients.
+    pub fn is_peer_ready(&self, link: Link) -> bool {
+        self.table.find_linked_peer(link).is_some_and(|peer| peer.is_ready())
+    }
+
     pub fn list_links(&self) -> Vec<Link> {
         self.table.list_links()
     }
