@@ -41,7 +41,7 @@ Each cell lists the three runs. A star marks a run in which the host stole over 
 - **The regression of twelve replicas on one disk is gone.**
 - **Paced polling adds about 0.4 ms to a busy replica's median search.** It saves 6 to 8% with the data in RAM, and saved nothing in one pair of runs on [twelve machines](two-shards-on-twelve-machines.md), whose hosts stole 17%.
   It stays on until a quieter pair has decided, because that delay is 1% of the limit of 50 ms.
-- The write p99 of three replicas at 1,000 a second was 5 ms before the new spacing of commits, and is now 10. The cause was not traced.
+- The write p99 of three replicas at 1,000 a second was 5 ms before the new spacing of commits, and is now 10. The cause was [not the spacing](commit-path-cost.md).
 
 ## What stands in the way
 

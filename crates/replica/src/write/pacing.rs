@@ -1,4 +1,5 @@
-//! Spaces the commits of concurrent writes, so that they share syncs (journal/commit-pacing.md).
+//! Spaces the commits of concurrent writes, so that they share syncs (journal/commit-pacing.md
+//! and journal/commit-path-cost.md).
 
 use std::ops::Range;
 use std::time::Duration;
