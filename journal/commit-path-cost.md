@@ -23,14 +23,14 @@ All figures are for one operation, which has 0.29 writes. The cost model commits
 | Syncs | 0.49 | 1.21 | 1.16 | 0.037 | 0.072 | 0.072 |
 | Disk requests | 1.7 | 4.3 | 4.0 | 0.15 | 0.27 | 0.28 |
 | Writes to peers' sockets | about 1.2 | 1.59 | 1.53 | | 0.075 | |
-| System calls outside requests | 9.0, with requests | 9.6 | 8.8 | 3.0, with requests | 0.58 | |
+| System calls outside requests | 9.0, with requests | 9.6 | 8.8 | 3.0, with requests | 0.61 | |
 | Allocations outside requests, for each applied entry | | 16 | 14 | | | 3.3 |
 | Write p50, ms | 10.7 | 3.6 | 3.6 | 10 | 13 | 14 |
 
 Except for the context switches, the counts after the changes precede the shared loop below. By reading the code, a receiver verifies an entry's checksum once, quantizes it once and never decodes it into another form.
 It copies it five times between the socket and the page cache, three of them inside buffered TLS, and once more if its assistant is cached. The model makes about as many copies.
 
-An idle replica with eleven peers sleeps 276 times a second: 110 on the peer threads, 49 for the memory check, 45 on the request loop, and 72 elsewhere. It sends 76 messages. That was counted before the changes, and costs about 60 µs of each operation at low load.
+An idle replica with eleven peers sleeps 276 times a second: 110 on the peer threads, 49 for the memory check, 45 on the request loop, and 72 elsewhere. It sends 76 messages. That was counted before the changes, on a busy machine. At [1.5% of a core](fixed-cost.md), it is about 60 µs of each operation at low load.
 
 **So the difference from the model is the second sync, the commits that keep the write p50 at a third of the model's, and the wake-ups of further threads.** It is not repeated work on entries.
 At high load, checksums take 0.8 µs of 207, deriving rows and records 3.6, the memtables 4.8, the entry cache 2.4, and publishing snapshots 0.7.
@@ -77,8 +77,11 @@ Commit e4ce92cd alternated with itself without these changes, three times, with 
 | 3, at 1,000: the write p99, ms | 14.0; 14.3; **12.0** | 4.1; 7.1; **3.8** | |
 | A catch-up of 400,000 entries, s | 3.0; 3.0; **2.2** | 1.8; 2.5; **2.0** | |
 
-**Only the write p99 is resolved by these runs, and the quiet pair meets no CPU target.** At low load they show no gain at all, although the context switches fell by a sixth in each round. Threads that did not change varied by half between rounds.
+**Only the write p99 is resolved by these runs, and the quiet pair meets no CPU target.** At low load they show no gain at all, although the context switches fell by a tenth or more in each round. Threads that did not change varied by half between rounds.
 The simultaneous pairs above predict 5% at high load and 9% at low load. The model took 66 and 80 µs at high load, and 280 and 291 at low load.
+
+`a_backlog_of_large_batches_crosses_a_slow_link_once` failed once on an overloaded machine, and then passed 30 times. Its logs showed a process that was 0.6 s late. Pausing the relay for that long reproduces the failure:
+its neighbor takes 400 ms of silence for a crash, and requests the frame again, as designed. No stream of that test is live, so these changes do not affect it.
 
 ## What stands in the way
 
