@@ -27,7 +27,7 @@ def classify_by_steal(
     generators: list[dict[str, Any]], windows: list[range]
 ) -> list[dict[float, StealClass]]:
     """Returns the results of each window by their bound in `STOLEN_CORE_BOUNDS`."""
-    seconds = collections.defaultdict(list)
+    seconds: dict[float, list[tuple[int, Results, Results]]] = collections.defaultdict(list)
     for report in generators:
         searches, writes = (merge_timelines([report], kind) for kind in ("searches", "writes"))
         for first, last in itertools.pairwise(report.get("usage", [])):
