@@ -56,7 +56,6 @@ pub(super) struct HybridScorer<'a> {
     query: HybridQuery<'a>,
     weights: &'a TermWeights,
     /// The state and the matches of each chunk, by its address. It is never iterated.
-    /// The key is the chunk's address.
     chunks: HashMap<usize, (&'a ViewChunk, &'a [TermMatch])>,
 }
 
