@@ -16,7 +16,7 @@ A slow relay also held back its neighbors, and a receiver could queue over 150 M
 | Several permanent connections for each link | Their keepalives would double an idle replica's messages, and every link would need nine handshakes. |
 | **The sender opens eight more while it needs them.** | Chosen, and the only one that was built. |
 
-The sender opens stripes when it has sent over 8 MB/s of large messages to another region for 250 ms and still has a queue. A slower connection is limited by its link, where more connections would only delay the heartbeats. It closes them after 2 s below that rate.
+The sender opens stripes when it has sent over 8 MB/s of large messages to another region in each of two periods of 250 ms ([one was too few](bugs/stripes-opened-on-a-slow-link.md)) and still has a queue. A slower connection is limited by its link, where more connections would only delay the heartbeats. It closes them after 2 s below that rate.
 For each large message the bulk connection carries a reference of two bytes, so no sequence numbers or reordering buffer are needed, and the protocol is unchanged. A broken stripe closes the link.
 
 ## Windows and relays

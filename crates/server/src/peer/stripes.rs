@@ -60,7 +60,11 @@ impl StripeSender {
     pub async fn wait_for_demand(&self, has_queue: impl Fn() -> bool) {
         loop {
             self.message_signal.notified().await;
-            if self.is_fast_during(MEASUREMENT_DURATION).await && has_queue() {
+            // Empty socket buffers take a first burst quickly, however slow the link is.
+            if self.is_fast_during(MEASUREMENT_DURATION).await
+                && self.is_fast_during(MEASUREMENT_DURATION).await
+                && has_queue()
+            {
                 return;
             }
         }
@@ -259,6 +263,19 @@ mod tests {
         };
         let resolve = receiver.resolve_message(vec![REFERENCE_TAG, 3].into());
         assert_eq!(tokio::join!(send_slowly, resolve).1.unwrap(), build_payload(1));
+    }
+
+    #[tokio::test]
+    async fn one_burst_is_no_demand_for_stripes() {
+        let sender = StripeSender::default();
+        let route_burst = async {
+            for _ in 0..4 {
+                sender.route_message((vec![0], vec![0; 1 << 20].into())).await;
+                tokio::task::yield_now().await;
+            }
+        };
+        let demand = timeout(4 * MEASUREMENT_DURATION, sender.wait_for_demand(|| true));
+        assert!(tokio::join!(demand, route_burst).0.is_err());
     }
 
     #[tokio::test]
