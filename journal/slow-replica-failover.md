@@ -50,3 +50,22 @@ At 1.6 times its capacity, the cluster serves 91% of it. Writes have their own l
 
 Under overload, two writes ended with `invalid_timestamp`. A delayed attempt was refused for its age while its hedge was in doubt, so the key could not be replaced. The hedge's later `overloaded` had the same rank, and the call ended with the first refusal.
 Every other failure now outranks that one.
+
+## Faults at load
+
+Six local replicas with 320 MiB served 400,000 memories at 14,000 operations a second, with capacity to spare, and without a delay between regions. This is one run with all changes above.
+
+| From the fault until 60 s after the recovery, or the end | Recovery, s | Failed or over 1 s, without `behind_token` |
+|---|---:|---:|
+| A replica was killed for 10 s | 1 | 0.0007% |
+| One was paused for 15 s | 1 | 0.0009% |
+| A region was killed for 25 s | 5 | 0.0013% |
+
+The periods overlap, and hold ten such operations in all. Another 3,896 got `behind_token`, because only the killed region had their sessions' last writes. The caches kept 94% of their size.
+
+## What remains
+
+- Where the survivors of a lost region lack CPU, no routing helps: on sixty machines they failed 12%.
+- The conflict worker and compaction both start when a heal ends, and do not yield to clients as shipping does. On six busy machines that failed 3 to 5% for 25 s.
+- A client with a low rate takes any late answer for a silent replica. With 1,000 connections to each replica, 4.7% of the calls were hedged, which is nearly all that the budget earns. A smaller burst would therefore not help, and was not tried.
+- The Python client has the new failover, but neither the free rounds nor the limit that starts from the peak. The TypeScript client has no such limit.
