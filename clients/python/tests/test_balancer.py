@@ -7,6 +7,7 @@ import re
 import signal
 import ssl
 import subprocess
+import time
 import urllib.error
 import urllib.request
 from pathlib import Path
@@ -111,6 +112,24 @@ def test_the_shipped_nginx_file_serves_every_command(tmp_path, scheme, boundarie
         assert f"POST /memory/replicas/{member_url.partition('://')[2]}/v1/compact" in requests
 
 
+def has_member(membership, name):
+    return any(member["name"] == name for member in membership["members"])
+
+
+def wait_for_membership(cluster, member_url, condition):
+    """Polls that member itself, because a change's receipt does not wait for all members."""
+    headers = {"Authorization": f"Bearer {cluster.read_key().strip()}"}
+    request = urllib.request.Request(f"{member_url}/v1/cluster/members", headers=headers)
+    context = ssl.create_default_context(cafile=cluster.directory / "r1-1/ca.crt")
+    deadline = time.monotonic() + 60
+    while True:
+        with urllib.request.urlopen(request, context=context) as response:
+            if condition(membership := json.load(response)):
+                return
+        assert time.monotonic() < deadline, membership
+        time.sleep(0.05)
+
+
 def test_the_membership_changes_through_the_shipped_nginx_file(tmp_path):
     with (
         start_cluster(tmp_path / "cluster", replicas_per_region=5, scheme="https") as cluster,
@@ -132,8 +151,13 @@ def test_the_membership_changes_through_the_shipped_nginx_file(tmp_path):
             ("s0", "complete"),
             ("s1", "complete"),
         ]
-        assert run_json("cluster members --shard=s1")["members"][-1]["name"] == "r1-6"
+        member_urls = [each["url"] for each in shards[1]["members"] if each["name"] != "r1-6"]
+        for url in member_urls:
+            wait_for_membership(cluster, url, lambda body: has_member(body, "r1-6"))
+        assert has_member(run_json("cluster members --shard=s1"), "r1-6")
         run_json("cluster remove r1-6 --shard=s1 --mode=force")
+        for url in member_urls:
+            wait_for_membership(cluster, url, lambda body: "r1-6" in body["removed"])
         assert "r1-6" in run_json("cluster members --shard=s1")["removed"]
 
 
@@ -144,3 +168,11 @@ def test_commands_find_the_members_behind_a_plain_balancer(tmp_path, boundaries)
         start_balancer(tmp_path, cluster.urls.values(), "/memory/") as url,
     ):
         run_all_commands(cluster.build_environment([url]), tmp_path, len(cluster.urls))
+
+
+def test_a_missing_ca_names_its_option(tmp_path):
+    command = [BINARY, "mcp", "--assistant=a", f"--url=https://127.0.0.1:{find_free_ports(1)}/"]
+    environment = {"RECALLSTORE_API_KEY": "key"}
+    result = subprocess.run(command, env=environment, cwd=tmp_path, input=b"", capture_output=True)
+    assert result.returncode == 1
+    assert b"RECALLSTORE_CA_CERT" in result.stderr

@@ -150,6 +150,13 @@ impl ClientArguments {
         };
         let ca_certificate_file =
             self.ca_certificate_file.as_deref().or(cluster.map(LocalCluster::ca_certificate_file));
+        let tls_url = balancer_url.into_iter().chain(&urls).find(|url| url.starts_with("https:"));
+        if let (Some(url), None) = (tls_url, ca_certificate_file) {
+            bail!(
+                "URL {url:?} needs a CA certificate; set --ca-cert or RECALLSTORE_CA_CERT to the \
+                 cluster's ca.crt, or for a public CA to the system's bundle"
+            );
+        }
         let options = ClientOptions {
             ca_certificates_pem: ca_certificate_file.map(read_file).transpose()?.map(Vec::from),
             ca_certificate_file: ca_certificate_file.map(Path::to_owned),

@@ -127,7 +127,7 @@ struct SearchInput {
     /// A question, or words that the memory's text is likely to contain.
     query: String,
     /// The maximum number of results. The default is 10.
-    #[schemars(range(min = 1, max = MAX_K))]
+    #[schemars(with = "Option<i64>", range(min = 1, max = MAX_K))]
     #[serde(default, deserialize_with = "deserialize_optional_integer")]
     k: Option<usize>,
     /// A MongoDB-style condition on the metadata, such as {"importance": {"$gte": 3}}.
@@ -141,7 +141,7 @@ struct ListInput {
     /// $text, $created_at and $updated_at name the memory's own fields: {"$text": {"$icontains": "tea"}}.
     filter: Option<JsonObject>,
     /// The maximum number of memories. The default is 20.
-    #[schemars(range(min = 1, max = MAX_LIST_LIMIT))]
+    #[schemars(with = "Option<i64>", range(min = 1, max = MAX_LIST_LIMIT))]
     #[serde(default, deserialize_with = "deserialize_optional_integer")]
     limit: Option<usize>,
     /// The next_cursor of the previous page.
@@ -206,6 +206,8 @@ struct ListOutput {
 
 #[derive(Serialize, JsonSchema)]
 struct CountOutput {
+    // The schema of `usize` has the format "uint", of which the TypeScript SDK warns.
+    #[schemars(with = "i64")]
     count: usize,
     /// Why memories may be missing.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
