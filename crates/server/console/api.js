@@ -31,7 +31,7 @@
 /** @typedef {{origin: string, sequence: number}} EntryId */
 /** @typedef {EntryId & {op: string, timestamp: string, text?: string, metadata?: object, expires_at?: string, lost_to?: EntryId, merged?: boolean}} Entry */
 /** @typedef {{text: EntryId, embedding: EntryId, metadata: EntryId, expires_at?: EntryId, metadata_keys?: Record<string, EntryId>}} FieldSources */
-/** @typedef {{id: string, lost: Entry, winner: Entry, fields: string[], metadata_keys: (string | null)[]}} Conflict */
+/** @typedef {{assistant: string, id: string, lost: Entry, winner: Entry, fields: string[], metadata_keys: (string | null)[]}} Conflict */
 /** @typedef {{current: Entry, stored?: Entry, history: Entry[], history_truncated?: boolean, held_by: string[], conflicts: Conflict[], fields?: FieldSources, expired_at?: string}} Trace */
 /** @typedef {{id: string, start: string, end: string | null}} Shard */
 /** @typedef {{request_id: string, replica: string, assistant: string, operation: string, outcome: string, finished_at: string, duration_seconds: number, phases: Record<string, number>}} SlowRequest */

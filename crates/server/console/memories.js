@@ -1,4 +1,4 @@
-// Browses and searches the memories of one assistant.
+// Browses and searches the memories of one assistant, and lists conflicts.
 
 /** @import { Conflict, Memory } from "./api.js" */
 import { parseJson, sendRequest } from "./api.js";
@@ -50,6 +50,8 @@ export class MemoryBrowser {
       event.preventDefault();
       this.#runQuery();
     };
+    getElement("query-mode").onchange = () => this.#runQuery();
+    getElement("all-conflicts").onclick = () => this.#showAllConflicts();
     this.#showAssistants();
     this.#showTrace(null);
   }
@@ -108,7 +110,7 @@ export class MemoryBrowser {
     const [mode, text] = [getInput("query-mode").value, getInput("query-text").value];
     if (text && mode === "id") return this.#showTrace(text);
     this.#showTrace(null);
-    if (mode === "conflicts") return this.#showConflicts();
+    if (mode === "conflicts") return this.#showConflicts(this.#assistant);
     const assistants = [this.#assistant];
     const filterText = getInput("query-filter").value.trim();
     this.#results.showQuery(async (signal, cursor) => {
@@ -133,22 +135,48 @@ export class MemoryBrowser {
     });
   }
 
-  #showConflicts() {
+  #showAllConflicts() {
+    this.#assistant = "";
+    getElement("selected-assistant").textContent = "conflicts of all assistants";
+    getElement("query").hidden = true;
+    history.replaceState(null, "", "#memories");
+    this.#showTrace(null);
+    this.#showAssistants();
+    this.#showConflicts(null);
+  }
+
+  /** @param {string | null} assistant Null selects all assistants, which needs an admin key. */
+  #showConflicts(assistant) {
     this.#results.showQuery(async (signal, cursor) => {
-      const query = new URLSearchParams({ assistant: this.#assistant, limit: String(PAGE_SIZE) });
+      const query = new URLSearchParams({ limit: String(PAGE_SIZE) });
+      if (assistant) query.set("assistant", assistant);
       if (cursor) query.set("cursor", cursor);
       /** @type {{conflicts: Conflict[], next_cursor: string | null}} */
       const page = await sendRequest(`/v1/conflicts?${query}`, signal);
-      const nodes = page.conflicts.map((conflict) =>
-        this.#results.createItem(
-          conflict.id === this.#tracedId,
-          () => this.#showTrace(conflict.id),
-          createHtml("code", { class: "user-text" }, conflict.id),
-          createHtml("span", {}, `The ${conflict.lost.op} lost ${describeConflict(conflict)}.`),
-        ),
-      );
+      const nodes = page.conflicts.map((conflict) => this.#createConflict(conflict, !assistant));
+      if (nodes.length === 0 && !cursor && !page.next_cursor) {
+        return { nodes: [createPlaceholder("No recent write has lost a conflict.")] };
+      }
       return { nodes, nextCursor: page.next_cursor };
     });
+  }
+
+  /**
+   * @param {Conflict} conflict
+   * @param {boolean} showsAssistant
+   */
+  #createConflict(conflict, showsAssistant) {
+    const { assistant, id } = conflict;
+    return this.#results.createItem(
+      assistant === this.#assistant && id === this.#tracedId,
+      () => {
+        this.#assistant = assistant;
+        this.#showTrace(id);
+      },
+      ...(showsAssistant ? [createHtml("span", { class: "user-text" }, assistant)] : []),
+      createHtml("code", { class: "user-text" }, id),
+      createHtml("span", {}, `The ${conflict.lost.op} lost ${describeConflict(conflict)}.`),
+    );
   }
 
   /**

@@ -49,8 +49,16 @@ async def test_partition_heal_and_conflict_loser_are_shown(cluster, page):
     await expect(versions.locator("code")).to_contain_text(["r1-1.", "r3-1.", "r1-1."])
     loss = re.compile(r"text.* to the delete \d+ of r1-1\.")
     await expect(versions.nth(1)).to_contain_text(loss)
-    await run_query(page, "Conflicts", "")
-    await expect(page.locator("#results .item")).to_have_text([loss])
+    await page.get_by_label("Kind of query").select_option("Conflicts")
+    results = page.locator("#results .item")
+    await expect(results).to_have_text([loss])
+
+    await page.get_by_role("button", name="Conflicts of all assistants").click()
+    await expect(versions).to_have_count(0)
+    await expect(results.locator(".user-text")).to_have_text(["conflict", "drink"])
+    await results.click()
+    await expect(versions.nth(1)).to_contain_text(loss)
+    await expect(page).to_have_url(re.compile(r"#memories\?assistant=conflict&id=drink$"))
 
 
 async def test_replica_without_a_peer_is_not_shown_as_ready(cluster, page):
