@@ -31,11 +31,25 @@ What remains is `row_to_json` with columns renamed and cast to exactly our forma
 
 ## mem0
 
-The adapter needs locators and partition names beside each memory. Writing those in the importer would repeat the adapter's layout in Rust, so `copy_memories` reads the old provider and calls the adapter's `insert`.
+The adapter needs locators and partition names beside each memory. Writing those in the importer would repeat the adapter's layout in Rust, so `copy_memories` reads the old provider and writes through the adapter's layout.
 mem0's own `list` returns no vectors and has no cursor, so each of the three providers has a reader of about ten lines.
 
-It copies 670 records a second for 50 users, and 160 if every record has its own user, because `insert` reads each id and writes each user's partition separately.
-Eight threads gained nothing (602 to 646, and 175 to 181), so they were removed. The cause was not traced.
+The first version called the adapter's `insert`, and copied 670 records a second for 50 users, or 160 if every record had its own user. Eight threads gained nothing, because the client's CPU was the limit:
+`insert` makes two gets for each id, fetches the time before each batch, and repeats the locators for each distinct write time, so that they survive a concurrent erasure.
+A copy has no concurrent writer. `BulkLoader` therefore lists the locators once, groups 10,000 records by assistant, and writes each group once, on 16 threads.
+
+Old and new ran at the same time, twice, with 2,000 records of 384 dimensions from RAM, through nginx with TLS to eight debug replicas in two shards, at a load average of 30 to 130:
+
+| Users | Old, records a second | New | Client CPU per record, old | New |
+|---|---:|---:|---:|---:|
+| 50 | 82, 84 | 3,393, 3,103 | 2.6, 2.9 ms | 0.3 ms |
+| One for each record | 88, 101 | 391, 470 | 4.0 ms | 1.7, 2.0 ms |
+
+With 20,000 records, the new version reached 4,131 and 5,928, and 479 and 677. The second row remains one request for each record, and the Python client's CPU time for a request bounds it:
+4, 8, 16 and 32 threads gave 266, 364, 502 and 436. Only a route that writes several assistants would lift that.
+
+The copy also decides the order of `get_all`, which returns 20 memories by default. The payload's own `updated_at` would have given a sensible order, but other memories than before.
+So each record is dated one microsecond before its predecessor, which reproduces the source's order. mem0's own times stay in the payload.
 
 ## Load balancers
 

@@ -91,6 +91,14 @@ def test_a_locator_lives_at_least_as_long_as_its_memory(config, client, assistan
     assert list_expiries(client, prefix) == [None, None]
 
 
+@pytest.mark.parametrize("last_day", ["9999-12-30", "9999-12-31"])
+def test_a_date_in_the_last_year_means_never(config, client, assistant, last_day):  # noqa: F811
+    memory = Memory.from_config(config)
+    added = memory.add("Likes tea", user_id="u1", infer=False, expiration_date=last_day)
+    memory.update(added["results"][0]["id"], expiration_date=last_day)
+    assert list_expiries(client, f"mem0/{assistant}/") == [None, None]
+
+
 def test_keep_expired_leaves_the_expiry_to_mem0(config):  # noqa: F811
     config["vector_store"]["config"]["keep_expired"] = True
     memory, filters = Memory.from_config(config), {"user_id": "u1"}

@@ -9,14 +9,17 @@ import re
 import shutil
 import subprocess
 import tempfile
+import uuid
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from mem0 import Memory
 from qdrant_client import QdrantClient, models
 
 from clients.python.tests.test_mem0 import _scripted_entities, install_scripted_models  # noqa: F401
-from recallstore import Client
+from recallstore import Client, RefusedError
+from recallstore.mem0 import copy_memories, register_provider
 from tools.harness.local_cluster import BINARY, DIMENSION
 from tools.harness.ports import find_free_ports
 
@@ -147,7 +150,11 @@ def test_mem0(provider, request, tmp_path, monkeypatch):
         found = memory.search("zzz", filters=filters, threshold=0)["results"]
         entities = memory.entity_store.list(filters=filters, top_k=10)[0]
         return (
-            [sorted(each["results"], key=lambda each: each["id"]) for each in listed],
+            # pgvector lists in no defined order.
+            [
+                sorted(each["results"], key=lambda row: row["id"] if provider == "pgvector" else "")
+                for each in listed
+            ],
             # Chroma ranks by the Euclidean distance.
             (set if provider == "chroma" else list)(each["id"] for each in found),
             [(each.id, each.payload["linked_memory_ids"]) for each in entities],
@@ -161,6 +168,68 @@ def test_mem0(provider, request, tmp_path, monkeypatch):
     assert read_answers(target) == expected
     first = expected[0][0][0]
     assert target.get(first["id"])["memory"] == first["memory"]
+
+
+@pytest.fixture
+def mem0_pair(client, assistant, monkeypatch):
+    """A source in Qdrant and an empty target, both without keyword scores."""
+    register_provider()
+    install_scripted_models(monkeypatch)
+    source_options = {"client": QdrantClient(":memory:"), "embedding_model_dims": DIMENSION}
+    target_options = {"client": client, "collection_name": assistant, "keyword_search": False}
+    return [
+        Memory.from_config(
+            {"vector_store": {"provider": name, "config": options}, "history_db_path": ":memory:"}
+        )
+        for name, options in [("qdrant", source_options), ("recallstore", target_options)]
+    ]
+
+
+def test_a_copy_keeps_the_order_of_lists_and_the_scores(mem0_pair, monkeypatch):
+    monkeypatch.setattr("recallstore.mem0._bulk_loads.CHUNK_SIZE", 7)
+    source, target = mem0_pair
+    for index in range(30):
+        source.add(f"tea {index}", user_id=f"u{index % 2}", agent_id="a", infer=False)
+    assert copy_memories(source, target) == copy_memories(source, target) == 30
+    for filters in ({"user_id": "u0"}, {"agent_id": "a"}):
+        assert target.get_all(filters=filters, top_k=9) == source.get_all(filters=filters, top_k=9)
+        expected, found = (
+            {hit["id"]: hit["score"] for hit in hits["results"]}
+            for hits in (each.search("tea", filters=filters, top_k=30) for each in mem0_pair)
+        )
+        assert expected
+        assert found == pytest.approx(expected, abs=1e-5)
+
+
+def test_a_copy_makes_one_write_for_each_assistant(mem0_pair, client, assistant, monkeypatch):
+    source, target = mem0_pair
+    payloads = [{"data": "tea", "user_id": f"u{index % 5}"} for index in range(600)]
+    source.vector_store.insert([VECTORS[0]] * 600, payloads, [str(uuid.uuid4()) for _ in payloads])
+    monkeypatch.setattr(Client, "get_memory", None)
+    with mock.patch.object(client, "write_batch", wraps=client.write_batch) as spy:
+        copy_memories(source, target)
+    written = sorted(call.args[0] for call in spy.call_args_list)
+    assert written == list(client.list_assistants(f"mem0/{assistant}/"))
+
+
+def test_a_copy_keeps_an_entity_with_too_many_links(mem0_pair):
+    source, target = mem0_pair
+    ids = [str(uuid.uuid4()) for _ in range(3000)]
+    payload = {"data": "Oslo", "user_id": "u", "linked_memory_ids": ids}
+    source.entity_store.insert([VECTORS[0]], [payload], ids[:1])
+    copy_memories(source, target)
+    assert target.entity_store.get(ids[0]).payload["linked_memory_ids"] == ids[:1400]
+
+
+@pytest.mark.parametrize("fields", [{"user_id": "other"}, {"user_id": "*"}, {"n": "x" * 70_000}])
+def test_a_refused_copy_names_the_record(mem0_pair, fields):
+    source, target = mem0_pair
+    id, payload = str(uuid.uuid4()), {"data": "tea", "user_id": "u"}
+    target.vector_store.insert([VECTORS[0]], [payload], [id])
+    source.vector_store.insert([VECTORS[0]], [payload | fields], [id])
+    with pytest.raises((ValueError, RefusedError), match=id):
+        copy_memories(source, target)
+    assert target.vector_store.get(id).payload == payload
 
 
 @pytest.mark.parametrize(

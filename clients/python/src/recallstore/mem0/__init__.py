@@ -47,6 +47,8 @@ class RecallMem0Config(BaseModel):
     """Whether an erasure fails if the API key does not cover the entities of release 0.1.0."""
     keep_expired: bool = False
     """Whether a memory stays stored after its `expiration_date`, for mem0's `show_expired`."""
+    keyword_search: bool = True
+    """Whether mem0 gets keyword scores to add to its cosines. Some providers have none."""
     parent_collection_name: str | None = None
     """Set in the copy from which mem0 creates the store of a collection's entities."""
 

@@ -25,6 +25,7 @@ from urllib.parse import quote, unquote
 from recallstore import (
     Client,
     Delete,
+    Embedding,
     Memory,
     PreconditionFailedError,
     Prefix,
@@ -42,6 +43,7 @@ from recallstore._limits import MAX_NAMED_ASSISTANTS
 from recallstore._locks import ProcessLocalLock
 from recallstore._write_times import WriteTime, last_write_time
 from recallstore.mem0._filters import SCOPE_KEYS, get_required_value
+from recallstore.mem0._payloads import split_payload
 
 ROOT_PREFIX = "mem0/"
 ENTITY_COLLECTION_SUFFIX = "_entities"
@@ -131,7 +133,17 @@ class Layout:
     def get_partition(self, payload: JsonObject) -> str:
         return self._memories_prefix + next(iter(list_scopes(payload)), "unscoped")
 
-    def _plan_references(self, payloads: dict[str, JsonObject]) -> dict[str, list[Put]]:
+    def build_put(self, id: str, vector: Embedding, payload: JsonObject) -> Put:
+        text, metadata = split_payload(payload)
+        expires_at = self._compute_expiry(payload)
+        return Put(id, text, metadata=metadata, embedding=vector, expires_at=expires_at)
+
+    def fetch_locators(self) -> dict[str, str]:
+        """Returns the partition of each stored memory, by id."""
+        locators = self._client.list_memories(Prefix(self._legacy_locators))
+        return {locator.id: locator.text for locator in locators}
+
+    def plan_references(self, payloads: dict[str, JsonObject]) -> dict[str, list[Put]]:
         """Returns the references of the memories in `payloads`, by assistant."""
         references: dict[str, dict[str, Put]] = defaultdict(dict)
         for id, payload in payloads.items():
@@ -147,13 +159,13 @@ class Layout:
 
     def write_locators(self, payloads: dict[str, JsonObject]) -> None:
         """`payloads` maps the id of each memory that is about to be written to its payload."""
-        for assistant, puts in self._plan_references(payloads).items():
+        for assistant, puts in self.plan_references(payloads).items():
             write_operations(self._client, assistant, puts)
 
     def renew_references(self, payloads: dict[str, JsonObject], time: WriteTime) -> None:
         """`payloads` maps the id of each memory that was written at `time` to its payload."""
         is_removed = False
-        for assistant, puts in self._plan_references(payloads).items():
+        for assistant, puts in self.plan_references(payloads).items():
             receipts = write_at_time(self._client, assistant, puts, time)
             is_removed |= any(
                 receipt.superseded and not self._client.get_memory(assistant, put.id)

@@ -1,22 +1,19 @@
 """Copies a mem0 store of another provider, with its ids, payloads and vectors."""
 
+import itertools
 import json
 from collections.abc import Callable, Iterator
-from typing import Any, NamedTuple
+from typing import Any
 
 from mem0 import Memory
 
-from recallstore import Embedding
+from recallstore.mem0._bulk_loads import SourceRecord
+from recallstore.mem0._entity_links import LIST_KEY
 from recallstore.mem0._store import RecallMem0Store
 
 PAGE_SIZE = 500
-
-
-class SourceRecord(NamedTuple):
-    id: str
-    vector: Embedding
-    payload: dict[str, Any]
-
+MAX_LINK_COUNT = 1400
+"""About this many links fit in an entity. mem0 gives one with so many a boost below 0.001."""
 
 Pages = Iterator[list[SourceRecord]]
 
@@ -87,15 +84,14 @@ def copy_memories(source: Memory, target: Memory) -> int:
     if not isinstance(target.vector_store, RecallMem0Store):
         raise ValueError("target must have the provider 'recallstore'")
     read_pages = PAGE_READERS[provider]
-    memory_count = insert_pages(read_pages(source.vector_store), target.vector_store)
-    insert_pages(read_pages(source.entity_store), target.entity_store)
+    memories = itertools.chain.from_iterable(read_pages(source.vector_store))
+    memory_count = target.vector_store._create_bulk_loader().load_records(memories)
+    entities = itertools.chain.from_iterable(read_pages(source.entity_store))
+    target.entity_store._create_bulk_loader().load_records(map(truncate_links, entities))
     return memory_count
 
 
-def insert_pages(pages: Pages, store: RecallMem0Store) -> int:
-    record_count = 0
-    for page in filter(None, pages):
-        ids, vectors, payloads = zip(*page, strict=True)
-        store.insert(vectors, payloads, ids)
-        record_count += len(page)
-    return record_count
+def truncate_links(entity: SourceRecord) -> SourceRecord:
+    if len(ids := entity.payload.get(LIST_KEY) or ()) <= MAX_LINK_COUNT:
+        return entity
+    return entity._replace(payload=entity.payload | {LIST_KEY: ids[:MAX_LINK_COUNT]})

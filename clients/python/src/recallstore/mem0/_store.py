@@ -18,7 +18,6 @@ from recallstore import (
     Embedding,
     Memory,
     PreconditionFailedError,
-    Put,
     UnavailableError,
     Update,
 )
@@ -34,6 +33,7 @@ from recallstore._limits import MAX_K
 from recallstore._partial_writes import report_partial_writes
 from recallstore._write_times import WriteTime
 from recallstore.mem0._bulk_deletes import current_bulk_delete
+from recallstore.mem0._bulk_loads import BulkLoader
 from recallstore.mem0._entity_links import (
     build_separate_entity,
     embed_entity,
@@ -47,16 +47,16 @@ from recallstore.mem0._entity_links import (
 )
 from recallstore.mem0._expiry import add_expiry, compute_expiry
 from recallstore.mem0._failed_inserts import record_insert, stored_ids
-from recallstore.mem0._filters import SCOPE_KEYS, check_scope_value, translate_filter
+from recallstore.mem0._filters import translate_filter
 from recallstore.mem0._layout import (
     ENTITY_COLLECTION_SUFFIX,
     Layout,
     build_prefix,
     list_collections,
-    list_scopes,
     open_entity_layouts,
 )
-from recallstore.mem0._payloads import Payload, plan_update, requested_keys, split_payload
+from recallstore.mem0._payloads import Payload, plan_update, requested_keys
+from recallstore.mem0._scopes import check_scope, normalize_user_id
 
 MAX_UPDATE_ATTEMPTS = 10
 
@@ -82,28 +82,6 @@ class UserErasure:
     """The members that were out of contact. References that only they hold remain."""
 
 
-def check_scope(payload: JsonObject, stored: Memory | None) -> None:
-    for key in SCOPE_KEYS:
-        if payload.get(key) is not None:
-            check_scope_value(key, payload[key])
-    # `erase_user` could not reach an id that `Memory` would have trimmed.
-    user_id = payload.get("user_id")
-    if stored is None and user_id is not None and user_id != normalize_user_id(user_id):
-        raise ValueError(f"user_id is {user_id!r}, but must not start or end with whitespace")
-    # A move between partitions could not be atomic.
-    if stored and list_scopes(stored.metadata) != list_scopes(payload):
-        raise ValueError(f"the user_id, agent_id and run_id of memory {stored.id!r} cannot change")
-
-
-def normalize_user_id(user_id: object) -> str:
-    """Returns the id under which mem0's `Memory` stores the records of `user_id`."""
-    trimmed_id = str(user_id).strip()
-    if user_id is None or not trimmed_id:
-        raise ValueError(f"user_id is {user_id!r}, but must not be empty")
-    check_scope_value("user_id", trimmed_id)
-    return trimmed_id
-
-
 class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
     def __init__(
         self,
@@ -113,7 +91,9 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         parent_collection_name: str | None = None,
         require_legacy_access: bool = True,
         keep_expired: bool = False,
+        keyword_search: bool = True,
     ) -> None:
+        self._has_keyword_search = keyword_search
         self._keep_expired = keep_expired
         self.embedding_model_dims = embedding_model_dims
         self._client = client
@@ -150,9 +130,7 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         for id, vector, payload in zip(ids, vectors, payloads, strict=True):
             # An add must not wait for reads from a region that is now cut off.
             check_scope(payload, self._find_memory(id, for_update=False))
-            text, metadata = split_payload(payload)
-            expires_at = self._compute_expiry(payload)
-            operation = Put(id, text, metadata=metadata, embedding=vector, expires_at=expires_at)
+            operation = layout.build_put(id, vector, payload)
             # mem0 repeats a failed insert, and a second put would undo a delete of the first.
             if id not in stored:
                 operations[layout.get_partition(payload)].append(operation)
@@ -169,6 +147,9 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
             for time, batch_payloads in payloads_by_time.items():
                 layout.renew_references(batch_payloads, time)
 
+    def _create_bulk_loader(self) -> BulkLoader:
+        return BulkLoader(self._client, self._open_layouts()[0])
+
     def search(
         self, query: str, vectors: Embedding, top_k: int = 5, filters: JsonObject | None = None
     ) -> builtins.list[Record]:
@@ -179,7 +160,9 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
     ) -> builtins.list[Record]:
         """Returns raw BM25 scores, which mem0 normalizes itself."""
         keywords = convert_to_keywords(query)
-        return self._search_records(top_k, filters, keywords=keywords) if keywords else []
+        if not (self._has_keyword_search and keywords):
+            return []
+        return self._search_records(top_k, filters, keywords=keywords)
 
     def _search_records(
         self,
