@@ -45,7 +45,7 @@ Old and new ran at the same time, twice, with 2,000 records of 384 dimensions fr
 | 50 | 82, 84 | 3,393, 3,103 | 2.6, 2.9 ms | 0.3 ms |
 | One for each record | 88, 101 | 391, 470 | 4.0 ms | 1.7, 2.0 ms |
 
-With 20,000 records, the new version reached 4,131 and 5,928, and 479 and 677. The second row remains one request for each record, and the Python client's CPU time for a request bounds it:
+With 20,000 records, the new version reached 4,131 and 5,928, and 479 and 677. From a real Qdrant in the same process, 12,000 records of skewed users moved at 2,022 a second. The second row remains one request for each record, and the Python client's CPU time for a request bounds it:
 4, 8, 16 and 32 threads gave 266, 364, 502 and 436. Only a route that writes several assistants would lift that.
 
 The copy also decides the order of `get_all`, which returns 20 memories by default. The payload's own `updated_at` would have given a sensible order, but other memories than before.
