@@ -96,3 +96,28 @@ Each was missed by 200 further seeds, because another rule usually hides it. The
 | `clean-time-not-lowered` | No checkpoint is logged while any member stores the old version, so only a copy of a disk could revive it. | A new check of E5 at each append: no disk stores a version below a delete that its clean time covers. The scenario returns a snapshot with the only copy of an update. |
 | `drop-before-merge` | Each purge merges all runs, and two run in every retention. | A disk with space for small merges only. The merge of the later runs then omits the delete, and a get finds the row of the removed put (S6). |
 | `run-before-drop-accepted` | The scrub replaced the old run before the scenario read from it. | A checked get as soon as the replica is ready (S6). |
+
+## The search after those fixes
+
+The seeds ran in consecutive blocks of 1,000 at the lowest CPU priority, and each block took the newest build. The machine was busy, so eight threads ran about 6 to 16 seeds a second.
+
+| Commit | Splits | Failures | Tombstones with old disks, wipes, restores and splits | Failures |
+|---|---|---|---|---|
+| c57d39a7 | 8,000 from 16,910,000, stopped after at least 2,691 | 16912691 | 1,500 from 1,016,900,000, and an unfinished run from 1,016,910,000 | None |
+| dc90d7b4 | 1,000 from 16,920,000 | 16920904 | 1,000 from 1,016,920,000 | None |
+| 8dc7bf00 | 3,000 from 16,921,000 | 16921213, 16922825, 16922888 | 3,000 from 1,016,921,000 | None |
+| 8dc7bf00 with the fix for salvaged activations | 1,000 from 16,924,000 | None | 1,000 from 1,016,924,000 | None |
+| 54063446 | 3,000 from 16,925,000 | 16927193 | 5,000 from 1,016,925,000 | None |
+| a4c606cb, which is 2ca461fb before its last rebase | 12,000 from 16,928,000 | 16938954 | 10,000 from 1,016,930,000 | None |
+
+So 20,000 consecutive seeds with tombstones passed, of which 10,000 ran on the last build. **The splits missed that goal:** their longest series has 11,760 seeds.
+
+| Seeds | Message | At fault | Cause |
+|---|---|---|---|
+| 16912691 | S7: a repair restored an older version | [Product](bugs/repair-of-two-lost-versions.md) | A corrupt previous version that a peer had compacted counted as lost. |
+| 16920904, 16921213, 16922888 | R3: a node is not ready | [Product](bugs/repair-waited-for-sibling-shard.md) | The activation was in a salvage file. The three logs show the same state, and only the scenario ran with the fix. |
+| 16922825 | P1: a node stays detached | [Product](bugs/idle-cleanup-never-ended.md) | The cleanup waited for a flush that it had not requested. |
+| 16927193 | P1: a node keeps a foreign entry | [Product](bugs/cleanup-skipped-returned-segment.md) | A replaced segment returned after a power loss. |
+| 16938954 | I2: only another shard holds an entry | Probably the checker, open | After the activation, a member wrote an add of its own child, lost power 8 ms later, and was removed as unreachable. Only a member of the sibling received that entry, so that attempt had no second copy. |
+
+I2 accepts such an entry if its disk was destroyed, but not if its origin was removed. It should require only the entries that a replica wrote for its sibling's range, since W1 covers the acknowledged ones. That is not changed yet.
