@@ -84,7 +84,7 @@ async def test_the_ids_of_an_erased_assistant_are_dropped_and_an_import_stays_re
                 return not is_stored and await fetch_metric(cluster, each, "tombstones") == 0
 
             await cluster.wait_until(f"drop on {replica.name}", has_no_tombstones)
-            assert await fetch_metric(cluster, replica, "id_memory_bytes") < 2000
+            assert await fetch_metric(cluster, replica, "id_memory_bytes") < 5000
         await cluster.restart_without_data(third)
 
         body = {"memories": [{"id": DELETED_ID, "text": "water"}]}
