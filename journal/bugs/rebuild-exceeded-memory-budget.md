@@ -40,4 +40,7 @@ The builds ran at the same time, one to three times each. The one of 0.4.0 is a 
 The cost is time: two threads tokenize long texts instead of eight, so their rebuild takes two to four times as long. From a budget of 2 GiB, five threads fit (computed).
 The peaks still exceed the budget, as that of short texts did in 0.4.0. What the rest consists of was not examined.
 
+Later, each piece also reserved 6 MiB for its buffers, and those became smaller. With 60,000 short texts, three peaks were then 65 to 68 MiB: 39 of memtables and reservations, and 24 to 28 of the allocator's free pages.
+Only two such pieces now fit a budget of 64 MiB. The time of that rebuild, and the long texts, were not measured again.
+
 The test is `concurrent_pieces_stay_within_max_bytes`.
