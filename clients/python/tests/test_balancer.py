@@ -155,7 +155,10 @@ def test_the_membership_changes_through_the_shipped_nginx_file(tmp_path):
         for url in member_urls:
             wait_for_membership(cluster, url, lambda body: has_member(body, "r1-6"))
         assert has_member(run_json("cluster members --shard=s1"), "r1-6")
-        run_json("cluster remove r1-6 --shard=s1 --mode=force")
+        # Consecutive requests reach both shards, and a repeated removal succeeds.
+        for option in ["", "--shard=s1"] * 4:
+            run_json(f"cluster remove r1-6 --mode=force {option}")
+        assert not (cluster.directory / "r1-6/replica.toml").exists()
         for url in member_urls:
             wait_for_membership(cluster, url, lambda body: "r1-6" in body["removed"])
         assert "r1-6" in run_json("cluster members --shard=s1")["removed"]

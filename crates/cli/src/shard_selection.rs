@@ -14,7 +14,7 @@ use crate::output::{join_values, print_diagnostic};
 pub struct ShardArguments {
     /// Cover only the members of this shard; may be repeated
     #[arg(long = "shard", value_name = "ID")]
-    shard_ids: Vec<ShardId>,
+    pub shard_ids: Vec<ShardId>,
 }
 
 /// For the commands that query the selected replicas, and not always whole shards.

@@ -47,7 +47,7 @@ pub struct RemoveMemberArguments {
     /// dead too, and the writes that only they held are lost
     #[arg(long, default_value = "drain", value_parser = parse_mode)]
     mode: RemovalMode,
-    /// The shard of the replica [default: the one that lists it in --dir]
+    /// The shard of the replica [default: the one that lists it]
     #[arg(long = "shard", value_name = "ID")]
     shard_id: Option<ShardId>,
     #[command(flatten)]
@@ -170,11 +170,13 @@ pub async fn run_add_member(arguments: AddMemberArguments) -> Result<()> {
 pub async fn run_remove_member(arguments: RemoveMemberArguments) -> Result<()> {
     let RemoveMemberArguments { name, mode, shard_id, client: arguments } = arguments;
     let mut client = arguments.create_client()?;
+    let local = LocalCluster::load(arguments.directory()).ok().flatten();
     // With `--url`, the local directory may belong to another cluster.
-    let cluster = LocalCluster::load(arguments.directory()).ok().flatten().filter(|cluster| {
-        client.list_replicas().iter().all(|replica| cluster.has_url(replica.url()))
-    });
-    if let Some(cluster) = &cluster {
+    let find_cluster = |client: &Client| {
+        let replicas = client.list_replicas();
+        local.as_ref().filter(|local| replicas.iter().all(|replica| local.has_url(replica.url())))
+    };
+    if let Some(cluster) = find_cluster(&client) {
         let map = cluster.shard_map();
         let lists_name = |record: &&ShardRecord| {
             record.removed.contains(&name)
@@ -184,9 +186,11 @@ pub async fn run_remove_member(arguments: RemoveMemberArguments) -> Result<()> {
         let shard = select_shard(map, shard_id.or(listed_id))
             .with_context(|| format!("cannot find the shard of {name}"))?;
         client = create_shard_client(&arguments, map, shard)?;
+    } else if shard_id.is_some() || arguments.selects_balancer().await? {
+        client = connect_to_member_shard(&arguments, name, shard_id).await?;
     }
     let receipt = client.remove_member(name, mode).await?;
-    if let Some(cluster) = &cluster {
+    if let Some(cluster) = find_cluster(&client) {
         record_removal(cluster, name)?;
     }
     let summary = if mode == RemovalMode::Force {
@@ -199,6 +203,26 @@ pub async fn run_remove_member(arguments: RemoveMemberArguments) -> Result<()> {
         format!("Removed {name}. Stop its process, and delete its directory.")
     };
     print_receipt(&arguments, &receipt, &summary)
+}
+
+/// Returns a client of the shard `shard_id`, or else of the one that has or had the member `name`.
+async fn connect_to_member_shard(
+    arguments: &ClientArguments,
+    name: ReplicaName,
+    shard_id: Option<ShardId>,
+) -> Result<Client> {
+    let selection = ShardArguments { shard_ids: Vec::from_iter(shard_id) };
+    let mut shards = selection.connect_to_shards(arguments).await?;
+    if shards.len() == 1 {
+        return Ok(shards.remove(0).client);
+    }
+    let memberships = query_shards(&shards, Client::list_members)
+        .await
+        .with_context(|| format!("cannot find the shard of {name}; pass --shard"))?;
+    let index = memberships.iter().position(|MembersResponse { members, removed }| {
+        removed.contains(&name) || members.iter().any(|member| member.name == name)
+    });
+    Ok(shards.remove(index.with_context(|| format!("there is no member {name}"))?).client)
 }
 
 /// Returns the parent of `--shard`, if that has a split which `map` lacks.
