@@ -66,7 +66,7 @@ although the operator had passed `--deletions`. The manual only advised exportin
 
 ## Measurements
 
-[Performance](../docs/performance.md#backup) has the figures. A debug build on two cores reaches 260 to 300 MB/s, which is under a third of `dd`, and is limited by CPU.
+[Performance](figures-of-earlier-builds.md#backup) has the figures. A debug build on two cores reaches 260 to 300 MB/s, which is under a third of `dd`, and is limited by CPU.
 At a load average of 20 the same backup took 10.3 to 11.5 s. Whether a release build reaches disk speed is open. In a profile of a 118 MB backup the largest items
 were the kernel's clearing of new pages (22%) and its copy into the page cache (7%); no function of the command exceeded 5%.
 

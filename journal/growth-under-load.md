@@ -56,3 +56,28 @@ The limit counts only the CPU for applying the entries. Half of the new replicas
 - **The split and the cleanup are hardly visible.** The latencies during the cleanup equal those after it. It takes over half of the time because it is throttled: its thread had 12% of a core.
 - **The faults cost time, and no answer.** A new replica was killed for 15 s during its copy, and a region was cut off with its clients for 60 s during that of its second one. The command waited, and finished after 407 s without help. 1.7% of the operations failed or took over a second.
   The partition did not meet the two seconds between the proposal and the detach.
+
+## The second attempt
+
+**The question:** do the single read of the log, the paced backlogs and the client's new failover remove the copy's failures on separate machines, and what does a lost region do to a growth?
+
+The build was 0124bd5f with LTO, and the plan was the same, with the growth from second 100. The machines had AVX2, and were the quietest of [a larger set](ten-times-the-rate.md#ten-shards), with 3% steal. All 185,730 verified answers were right.
+
+| Without faults | Before, seconds 40 to 100 | The copy | 10 s after the split | The cleanup | After |
+|---|---|---|---|---|---|
+| CPU per operation, µs | 211 | 350 | 307 | 234 | 216 |
+| Search p50 / p99 at the callers, ms | 4.1 / 29 | 4.6 / 37 | 4.6 / 31 | 4.3 / 19 | 3.7 / 13 |
+| Write p50 / p99 at the callers, ms | 23 / 57 | 26 / 105 | 24 / 68 | 23 / 74 | 22 / 48 |
+| Failed or over 1 s | 0 | **0** | 0 | 0 | 0 |
+| Device reads per search | 1.9 | 2.1 | 2.5 | 0.6 | 0.5 |
+| The most that a replica read from its disk / sent, MB/s | 86 / 25 | 289 / 150 | | | |
+
+| Seconds after the start, until all were | Half / 90% / last | Limit | The five parts until 90% | The last one |
+|---|---|---:|---|---|
+| Ready, of the six new replicas | 56 / 109 / 109 | 9 | 11 / 7 / 7 / 3 / 72 | It waited for its turn and its source. |
+| Detached | 110 / 110 / 110 | 9 | 22 / 11 / 5 / 3 / 59 | |
+| Complete | 253 / 275 / 276 | 11 | 18 / 11 / 4 / 3 / 65 | 1.5 times the entries |
+
+- **Nothing failed or took over a second, and no p99 doubled.** Only the write p99 during the copy missed its limit, by 5 ms.
+- **The hosts were much quieter than in the first attempt,** so this run does not say how much each fix gained. The sources now read about twice what they send, with their searches, instead of five times.
+- **Afterwards the shards' requests were within 4% of their mean.** The replicas stored 6.2 to 8.6 GB, with a median of 6.3, but those samples are up to a minute old, from around the end of the cleanup, so the balance of bytes is not shown.

@@ -156,7 +156,7 @@ recallstore had no wrong answer. Redis's recall was 0.995 to 0.996. PostgreSQL's
 ## The third comparison
 
 Commit 9db1ea2, on one 32-core VM with AVX2 and no VNNI. recallstore has a limit of 768 MiB per replica and ten generator threads, as `peak-load.md` suggested.
-[Performance](../docs/performance.md#beside-redis-and-postgresql) has the command and the plot. CPU steal was under one core, except for recallstore's last three rates with seed 84.
+[Performance](figures-of-earlier-builds.md#beside-redis-and-postgresql) has the command and the plot. CPU steal was under one core, except for recallstore's last three rates with seed 84.
 
 | System | Offered operations/s | Seed 82 | Seed 83 | Seed 84 |
 |---|---|---|---|---|

@@ -26,7 +26,7 @@ The goal was 20% over a bare request. I expected it to be free: the logic takes 
 | The client's request on one connection, without the pool | 637 |
 | The client, with the library's pool | 1,053 |
 
-A list of idle connections replaced the pool, so a part of the [result](../docs/performance.md#the-python-client) was that saving and not cheap logic.
+A list of idle connections replaced the pool, so a part of the [result](figures-of-earlier-builds.md#the-python-client) was that saving and not cheap logic.
 [The client's CPU time](python-client-cpu.md) later replaced the library's HTTP layer too.
 
 ## The black-box check

@@ -92,12 +92,12 @@ The retention is that of the reference. The tool's default follows the number of
 | **The replay of 45.8 million entries,** without traffic | **20 / 24 / 41** | 7.2 | 38 / 15 / 10 / 2 / 35 | It was in the hot shard, with more entries at 1.6 times the CPU for each. | 0.32% during the partition |
 | The reference's replay of 4.5 million, with traffic | 49; 72 in the other direction | 7.7 | 50 / 19 / 3 / 1 / 26 | It was busy. | 0.40% from the cut on; 5.1% in the worst 10 s |
 
-- **The rate and the cost meet their targets.** An operation costs 1.12 times that of one shard, or 1.14 times in the last five minutes. The difference is in the request threads and the network: a replica serves 60 connections instead of 6, so fewer requests share a packet or a wake-up.
+- **The rate and the cost meet their targets.** An operation costs 1.12 times that of one shard, or 1.14 times in the last five minutes. The difference is in the request threads and the network, probably because a replica serves 60 connections instead of 6, so that fewer requests share a packet or a wake-up.
 - **The replay meets its target.** The region's replicas received up to 230 MB/s each, and sent up to 370 MB/s. All members were identical after 41 s. The generators then searched every member, after verifying their other answers, and got the exact results.
 - **The latency limits are missed, because the machines are too full.** They were 60% busy, of which a third is the virtual network, and 0.7 request threads waited for a core on average. Even the reference, at 50%, misses both p99s. Two shards on twelve machines have room.
 - **A shard at 85,000 a second cannot lose a region.** The other four replicas then had 4.6 cores each beside their network, and made 3.1 reads per search for assistants that they had not cached. They completed 726,000 a second in all.
   The worst 10 s failed or delayed 25%. The returning region then needed a minute for 1.5 million entries in each shard, with idle cores, because busy sources pace their backlogs. That prolongs the overload which the pacing reacts to.
-- **Maintenance follows a heal all at once.** In the reference, every replica took 1.5 to 2 more cores for 25 s when the catch-up had ended, and up to 6% of the operations failed.
+- **Maintenance follows a heal all at once.** In the reference, every replica took 1.5 to 2 more cores for 25 s when the catch-up had ended. Merges, the scrub and the conflict worker took 0.7 of those and requests as much, and up to 7% of the operations failed.
 - **The hot shard tipped over at second 510, and stayed overloaded for ten minutes.** Until then it had served the assistant's 8,500 operations a second. Afterwards that assistant's generator ran up to 10 s late, so all its operations count as slow.
   About 1,500 writes a second ended as unknown and 6,000 searches as `overloaded`. The shard's replicas refused about 500 a second each. The busiest answered 16,000 with 3.2 cores of request threads, where it had answered 22,000 with 2.9, and its reads per search rose to 2.9.
 

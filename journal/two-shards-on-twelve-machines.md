@@ -134,3 +134,29 @@ At 9,400 a second and with six threads, it took 126 / 212 µs with the framed pr
 The sleep adds 0.6 ms to the median start delay and about as much to the answer, so it is off by default. On one machine, a tenth of the generator's samples were one cache miss in mimalloc's free list, and jemalloc saved 3 to 6% in two pairs of runs.
 
 The first summary also showed the TCP segments of each machine, 55,000 a second. Most were the virtual network's own, and a replica sent about one packet for each request, so that figure was removed.
+
+## The third run
+
+**The question:** the client's failover, the resumed searches, and cheaper commits and compaction have changed since. Does the cluster now meet the limits on quiet hosts, also through the loss of a region, and where does it fail?
+
+The build was 0124bd5f with LTO. The machines had AVX2, and were the quietest of [a larger set](ten-times-the-rate.md#ten-shards). Nine generators sent the traffic, and all 692,495 verified answers were right.
+
+| | Seconds 20 to 620 | 320 to 620 | 130,000 | 170,000 | 210,000 | 255,000 | 85,000 again, after 15 s |
+|---|---|---|---|---|---|---|---|
+| **CPU per operation, µs** (the limit is 80) | **203** | **213** | 221 | 224 | 204 | 227 | 248 |
+| Search p50 / p99 at the callers, ms | 3.3 / 30 | 3.1 / 16 | 4.3 / 42 | 5.5 / 386 | 6.6 / 96 | Failures | 3.4 / 20 |
+| Write p50 / p99 at the callers, ms | 21 / 63 | 21 / 48 | 27 / 155 | 31 / 958 | 41 / 297 | 210 / 707 | 23 / 57 |
+| Failed or over 1 s | 0 | 0 | 0 | 0.28% | One operation | 5.9% | 0 |
+| Device reads per search | 1.0 | 1.1 | 1.2 | 1.4 | 1.3 | 2.0 | 1.4 |
+| Computing / network and other processes / disk / steal / idle, % | 19 / 15 / 2 / 2 / 63 | 19 / 15 / 2 / 1 / 62 | 31 / 17 / 3 / 4 / 45 | 41 / 18 / 3 / 6 / 33 | 46 / 20 / 4 / 3 / 28 | 58 / 21 / 5 / 2 / 14 | 23 / 15 / 2 / 4 / 56 |
+
+| Phase | Half / 90% / last, s | Limit, s | The five parts until 90% | Failed or over 1 s | Without `behind_token` |
+|---|---|---:|---|---:|---:|
+| Load | 25 / 35 / 35 | 2.9 | 19 / 12 / 4 / 5 / 60 | | |
+| After a kill of 15 s | 4 | 0.2 | 19 / 6 / 3 / 0 / 72 | 0.0005% | 0.0005% |
+| After a pause of 15 s | 2 | 0.3 | 13 / 6 / 6 / 0 / 75 | 36 operations until the next fault | 0.002% |
+| After a region was killed for 60 s | 10 / 22 / 22 | 1.4 | 18 / 9 / 4 / 13 / 56 | 0.061%; 0.34% in the worst 10 s | 0.001% |
+
+- **The limits hold at the peak, and through each fault apart from the sessions whose writes only the lost region had.** The search p99 at the replica was at most 5 ms. While the region was lost, the callers' p99 was 105 / 297 ms, since a third of them were 80 ms away.
+- **The 160 µs are missed.** Of the 213, the request threads take 141, commit and peers 33, compaction and merges 25, and the rest 14. The request threads stand in the way, and their profile is still flat.
+- **The 255,000 a second are missed for lack of CPU,** but the cluster now completes 241,000 there, where the earlier runs fell to 209,500 and 162,900 on other machines. The slow operations at 170,000 coincide with one replica whose request threads waited four cores' worth, and 6% steal.
