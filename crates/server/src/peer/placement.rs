@@ -4,10 +4,11 @@
 //! its request without a hand-off. That saves 5% of a replica's CPU time (journal/commit-path-cost.md).
 //! But a queue of requests must not delay heartbeats, and a backlog must not delay requests. So a
 //! connection returns to the peer threads while the loop is busy or the connection has a backlog.
+//! The peer threads take it back themselves, because a burst of requests can block the loop at once.
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -49,26 +50,35 @@ impl Placement {
         loop {
             let (placement, count_queued_bytes) = (self.clone(), count_queued_bytes.clone());
             let is_on_loop = self.may_use_event_loop(count_queued_bytes());
-            let poll_until_move = async move {
-                let must_move =
-                    move || placement.may_use_event_loop(count_queued_bytes()) != is_on_loop;
-                let task_pointer = &mut task;
-                let output = poll_fn(move |context| match must_move() {
-                    true => Poll::Ready(None),
-                    false => task_pointer.as_mut().poll(context).map(Some),
-                });
-                let output = output.await;
-                output.ok_or(task)
-            };
+            let slot = Arc::new(Mutex::new(Some(task)));
+            let polled_slot = slot.clone();
+            let poll_until_move = poll_fn(move |context| {
+                let must_move = placement.may_use_event_loop(count_queued_bytes()) != is_on_loop;
+                let mut slot = polled_slot.lock();
+                let Some(task) = slot.as_mut().filter(|_| !must_move) else {
+                    return Poll::Ready(None);
+                };
+                let output = ready!(task.as_mut().poll(context));
+                *slot = None;
+                Poll::Ready(Some(output))
+            });
             let mut running = JoinSet::new();
             running.spawn_on(
                 poll_until_move,
                 if is_on_loop { self.loops.first_runtime() } else { &peer_runtime },
             );
-            match running.join_next().await.expect("the set has one task")? {
-                Ok(output) => return Ok(output),
-                Err(unfinished) => task = unfinished,
+            tokio::select! {
+                Some(result) = running.join_next() => if let Some(output) = result? {
+                    return Ok(output);
+                },
+                // A loop with a long queue would poll the task too late to release it.
+                () = self.loops.wait_until_busy(), if is_on_loop => {}
             }
+            let Some(unfinished) = slot.lock().take() else {
+                let output = running.join_next().await.expect("the set has one task")?;
+                return Ok(output.expect("only a finished task leaves its slot empty"));
+            };
+            task = unfinished;
         }
     }
 
@@ -122,6 +132,7 @@ mod tests {
             let task = peer_runtime
                 .spawn(placement.clone().run_task(echo, move || counter.load(Ordering::Relaxed)));
             let client = listener.accept().unwrap().0;
+            client.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
             Self { client, placement, queued_bytes, task, _peer_runtime: peer_runtime }
         }
 
@@ -155,6 +166,21 @@ mod tests {
             0,
             "the cancelled task keeps its socket"
         );
+    }
+
+    #[test]
+    fn a_connection_leaves_a_loop_that_blocks_without_warning() {
+        let mut connection = EchoConnection::open();
+        connection.wait_for_event_loop();
+        let (sender, blocked) = std::sync::mpsc::channel();
+        connection.placement.loops.spawn_task(async move {
+            sender.send(()).unwrap();
+            loop {
+                std::thread::park();
+            }
+        });
+        blocked.recv().unwrap();
+        assert!(!connection.is_on_event_loop());
     }
 
     #[test]
