@@ -59,7 +59,7 @@ The longer interval was rejected because the write p99 on [twelve machines](two-
 It then waited for a tick, and ticks are 10 ms apart at least. Those writes also caused more than half of all ticks. A model had shown a p99 wait of 2.3 ms for the old pacing and 1.0 for the new, which is real but small.
 
 **The shared loop has two guards,** because an [earlier attempt](main-job-cost.md) tripled the search p99. A connection returns to the peer threads when the loop's utilization reaches 0.68, and for 2 s after it has carried 384 KiB at once.
-So a replica that needs several loops runs as before, and gains nothing. The gains in the table are those of the prototype, which had no guards. If the loop blocks while it has the links, they go silent and are opened again on the peer threads.
+So a replica that needs several loops runs as before, and gains nothing. The gains in the table are those of the prototype, which had no guards. A loop that was suddenly blocked kept its links, which [a later test](bugs/burst-of-searches-closed-a-link.md) found and fixed.
 
 **A wrong guess** was that forwarding at the tick would remove 60 of a replica's 400 socket writes a second. It removed 15. The gain comes from arrivals that share a wake-up: the peer threads sleep 1.02 times for each operation instead of 1.27.
 

@@ -13,6 +13,9 @@ TUNING = {
     "min_key_lifetime_seconds": 1,
     "tombstone_retention_seconds": 4,
 }
+# A horizon takes effect one key lifetime after its checkpoint.
+HORIZON_DELAY_S = 4
+DELAYED_HORIZON_TUNING = TUNING | {"min_key_lifetime_seconds": HORIZON_DELAY_S}
 DELETED_ID = "id-of-a-deleted-memory"
 
 
@@ -34,6 +37,17 @@ async def delete_until_dropped(cluster):
         await cluster.wait_until(
             f"drop on {replica.name}", lambda each=replica: not each.find_files(DELETED_ID.encode())
         )
+
+
+async def wait_for_pending_horizon(cluster, replica):
+    await cluster.wait_until(
+        "horizon", lambda: fetch_metric(cluster, cluster.replicas[0], "horizon_age_seconds")
+    )
+    # Only checkpoints are written, and the next one names a new horizon.
+    watermark = (await cluster.wait_until_ready(replica))["watermark"]
+    await cluster.wait_for_status(
+        replica, "checkpoint", lambda status: status["watermark"] != watermark
+    )
 
 
 async def wait_until_obsolete(cluster, replica, expected_text="obsolete disk"):
@@ -206,28 +220,37 @@ async def test_a_cluster_without_a_current_disk_is_restored_from_a_stale_backup(
 
 @mark_known_issue("a horizon takes effect between the imports", is_deterministic=False)
 async def test_an_import_that_is_repeated_across_a_partition_undoes_no_update(tmp_path):
-    # A horizon takes effect one key lifetime after its checkpoint.
-    key_lifetime_s = 4
-    tuning = TUNING | {"min_key_lifetime_seconds": key_lifetime_s}
     async with run_cluster(
-        tmp_path, region_count=2, replicas_per_region=2, tuning=tuning
+        tmp_path, region_count=2, replicas_per_region=2, tuning=DELAYED_HORIZON_TUNING
     ) as cluster:
         client, first, second = ApiClient(cluster), cluster.replicas[0], cluster.replicas[-1]
         body = {"memories": [{"id": "drink", "text": "tea"}]}
-        await cluster.wait_until(
-            "horizon", lambda: fetch_metric(cluster, first, "horizon_age_seconds")
-        )
-        # Only checkpoints are written, and the next one names a new horizon.
-        watermark = (await cluster.wait_until_ready(second))["watermark"]
-        await cluster.wait_for_status(
-            second, "checkpoint", lambda status: status["watermark"] != watermark
-        )
+        await wait_for_pending_horizon(cluster, second)
         with isolate_region(cluster, "r2"):
             await client.send_until_ok(second, "POST", "import", body)
             await client.patch_memory(second, "drink", {"metadata_patch": {"pinned": True}})
-            await asyncio.sleep(key_lifetime_s)
+            await asyncio.sleep(HORIZON_DELAY_S)
             await client.send_until_ok(first, "POST", "import", body)
         await cluster.wait_until_replicated()
         memory = await client.get_memory(first, "drink")
         with check_promise():
             assert memory["metadata"] == {"pinned": True}
+
+
+@mark_known_issue("a horizon takes effect between the attempts", is_deterministic=False)
+async def test_an_add_that_is_repeated_across_a_partition_undoes_no_erase(tmp_path):
+    async with run_cluster(
+        tmp_path, region_count=2, replicas_per_region=2, tuning=DELAYED_HORIZON_TUNING
+    ) as cluster:
+        client, first, second = ApiClient(cluster), cluster.replicas[0], cluster.replicas[-1]
+        add = "POST", "memories", {"text": "tea"}
+        await wait_for_pending_horizon(cluster, second)
+        with isolate_region(cluster, "r2"):
+            await client.send_until_ok(first, *add, idempotency_key="opaque")
+            await client.erase_assistant(first)
+            await asyncio.sleep(HORIZON_DELAY_S)
+            await client.send_until_ok(second, *add, idempotency_key="opaque")
+        await cluster.wait_until_replicated()
+        memory_ids = await client.list_ids(first)
+        with check_promise():
+            assert memory_ids == []

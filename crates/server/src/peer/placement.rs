@@ -116,6 +116,7 @@ mod tests {
         fn open() -> Self {
             let (peer_runtime, loops) =
                 (Runtime::new().unwrap(), EventLoops::start(1, Duration::ZERO).unwrap());
+            peer_runtime.spawn(loops.monitor_first_loop());
             let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
             let socket = peer_runtime.block_on(TcpStream::connect(listener.local_addr().unwrap()));
             let mut stream = MovableStream::new_pinned(socket.unwrap());
@@ -169,7 +170,7 @@ mod tests {
     }
 
     #[test]
-    fn a_connection_leaves_a_loop_that_blocks_without_warning() {
+    fn a_connection_leaves_a_loop_that_is_suddenly_blocked() {
         let mut connection = EchoConnection::open();
         connection.wait_for_event_loop();
         let (sender, blocked) = std::sync::mpsc::channel();
