@@ -5,7 +5,9 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 [The bugs](bugs/README.md) have their own index, and [experiments/](../experiments/README.md) has the code that was not shipped.
 
 - [The busiest assistants and the slowest requests](activity-view.md)
+- [Three adoption jobs, done from the manual alone](adoption-check.md)
 - [API keys, certificates and connection timeouts](api-keys.md)
+- [The CPU of compaction, merges and flushes](background-cpu.md)
 - [Backup and restore](backup.md)
 - [The baseline](baseline.md)
 - [The black-box check](black-box-check.md)
@@ -22,8 +24,11 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Reading uncached log entries](cold-reads.md)
 - [The log as the only transaction, and runs named after log ranges](commit-and-derived-runs.md)
 - [The interval between commits](commit-pacing.md)
+- [The cost of committing and replicating](commit-path-cost.md)
 - [Running the test stages concurrently](concurrent-test-stages.md)
 - [A write with an ETag locks its memories on all linked members](conditional-writes.md)
+- [An update whose race was open at its commit is confirmed afterwards](confirmed-updates.md)
+- [The index of conflicts survives a restart](conflict-index-file.md)
 - [Exact conflict reports](conflict-reports.md)
 - [The cost of finding conflicts](conflict-windows.md)
 - [What the fixes of release 0.4.0 cost together](cost-of-fixes.md)
@@ -34,21 +39,30 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [One eager second copy, and batches for everything else](eager-second-copy.md)
 - [Embedding plain text in the clients](embedding-endpoints.md)
 - [Searches among equal embeddings](equal-embeddings.md)
+- [The headers of erased memories expire](erased-headers.md)
+- [A test of erased ids, the stored index of conflicts, and links on the request loop](erased-ids-and-links-tested.md)
+- [An independent test of expiry, merged imports and confirmed updates](expiry-and-answers-tested.md)
+- [Expiry](expiry.md)
 - [Export from one snapshot](export.md)
+- [Turning `Replica` and `Api` into facades, and breaking the import cycles](facades-and-import-cycles.md)
 - [Latency when a replica fails](failover.md)
 - [Feedback loops between clients and replicas](feedback-loops.md)
 - [Merging concurrent updates](field-merges.md)
+- [Figures of earlier builds](figures-of-earlier-builds.md)
 - [The worst case of a filter](filter-cost.md)
 - [Filter evaluation](filter-evaluation.md)
 - [The fixed cost of a replica](fixed-cost.md)
 - [Forwarding, and reads of several shards](forwarding.md)
 - [A framed protocol beside HTTP](framed-protocol.md)
+- [The full size: 400 million memories](full-size-run.md)
 - [An independent check of growth under faults](growth-check.md)
 - [Growth under load](growth-under-load.md)
 - [The reads, the conflict search and the memory of a heal or refill](heal-costs.md)
 - [Memory and slow relays during a heal](heal-memory.md)
+- [The members vote on each horizon](horizon-agreement.md)
 - [An independent test of dropped tombstones and of the ETag lock](horizon-and-lock-test.md)
 - [HTTP server and peer transport](http-and-transport.md)
+- [The RAM of segment maps](id-memory.md)
 - [An import precedes every other write and every erase](import-generations.md)
 - [Import and export](import.md)
 - [An independent test of frames, latches, stripes and row scans](independent-test-of-frames-and-writes.md)
@@ -71,15 +85,18 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Filters on large metadata](metadata-summaries.md)
 - [Metrics on the request path, and one URL for the whole cluster](monitoring.md)
 - [Imports from other stores, and load balancers](moving-in.md)
+- [Old disks hand their writes over through a restore](old-disk-hand-over.md)
 - [One cache, and what it evicts](one-cache.md)
 - [The OpenAPI document](openapi.md)
 - [Overload](overload.md)
+- [Backlogs yield to their source's clients](paced-shipping.md)
 - [Path normalization](path-normalization.md)
 - [The peak on one machine](peak-load.md)
 - [Comparing with PostgreSQL and Redis](peers.md)
 - [Outdated plans wait behind latches](plan-latches.md)
 - [Polling a busy event loop once a millisecond](poll-pacing.md)
 - [Searches by prefix](prefix-scans.md)
+- [Profile-guided builds](profile-guided-builds.md)
 - [Models of the online split and of the tombstone horizon](protocol-models.md)
 - [Mapping three frameworks onto assistants](python-adapters.md)
 - [The Python client's CPU time](python-client-cpu.md)
@@ -88,13 +105,17 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [The read path](read-path.md)
 - [One value for readiness](readiness.md)
 - [Rebuild and restart](rebuild-and-restart.md)
+- [The first release checks of 0.5.0](release-checks.md)
 - [A repair that does not wait for compaction](repair-worker.md)
 - [Pull streams per origin, with one relay per region](replication-protocol.md)
+- [Dividing the replicator into components](replicator-components.md)
 - [The CPU of the request threads](request-cpu.md)
 - [The memory that requests hold](request-memory.md)
+- [A search resumes after its disk reads](resumable-search.md)
 - [Making abandoned attempts harmless](retries-and-clocks.md)
 - [The row engine](row-engine.md)
 - [Sections in row runs](row-run-sections.md)
+- [What several shards cost a request and an idle replica](shard-costs.md)
 - [An independent test of fixed shards](shard-fault-test.md)
 - [Keys, the map and the time between shards](shard-gossip.md)
 - [Splitting a shard online](shard-split.md)
@@ -103,6 +124,7 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [The deterministic simulator](simulator.md)
 - [Wrong answers that need at most one fault](single-fault-answers.md)
 - [Catch-up over a slow, shared link](slow-links.md)
+- [Requests leave one slow replica, and stay during a general overload](slow-replica-failover.md)
 - [The unexplained seeds with splits and dropped tombstones](split-and-horizon-seeds.md)
 - [The cleanup after a split](split-cleanup.md)
 - [Routing, files and commands across a split](split-routing.md)
@@ -114,6 +136,7 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [The cost of compaction and merges under endless churn](steady-state-cost.md)
 - [Which shard a replica serves](stored-shard.md)
 - [A catch-up across a long link](striped-catch-up.md)
+- [Ten times the rate, and the replay](ten-times-the-rate.md)
 - [Ten times the size, and what one machine cannot show](ten-times-the-size.md)
 - [Dividing shared resources among tenants](tenant-fairness.md)
 - [Short tokens that do not depend on the member list](token-dependencies.md)
@@ -125,6 +148,7 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Two shards on twelve machines](two-shards-on-twelve-machines.md)
 - [An independent check of the TypeScript client](typescript-client-check.md)
 - [The TypeScript client](typescript-client.md)
+- [What the uncounted memory is](uncounted-memory.md)
 - [Vector codes and their bound](vector-codes.md)
 - [One clock orders all writes](version-clock.md)
 - [An assistant that outgrows the cache](views-without-codes.md)

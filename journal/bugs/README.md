@@ -15,9 +15,13 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [The cluster audit passed index records without rows](audit-passed-index-without-rows.md)
 - [A membership test compared audits at different watermarks](audits-at-different-watermarks.md)
 - [A compacted version whose successor was lost blocked its assistant for good](bare-winner-stayed.md)
+- [A batch with an opaque key was reported as lost to itself](batch-lost-to-itself.md)
 - [The black-box check accepted an outage, and any demand for `force`](black-box-check-accepted-outages.md)
+- [The black-box check attributed a late patch to a write with an ETag](blackbox-attributed-a-late-patch-to-a-conditional-write.md)
+- [The black-box check required a conflict between two writes of one session](blackbox-forgot-a-session-s-delete-by-filter.md)
 - [A blocked disk stopped all answers of a replica](blocked-disk-hangs-event-loops.md)
 - [A stalled index served erased data, and stopped the writes of all regions](broken-index-in-service.md)
+- [A burst of searches closed a link](burst-of-searches-closed-a-link.md)
 - [A cancelled adapter put undid the same client's next update](cancelled-put-recorded-late.md)
 - [A cancelled adapter or MCP write undid a later delete](cancelled-write-keeps-retrying.md)
 - [A returning replica filled its disk and never became ready](catch-up-filled-the-disk.md)
@@ -32,9 +36,11 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [The R4 checker reads the links after the tick that made a replica ready](checker-reads-links-after-tick.md)
 - [The C5 checker refuses a winner with the timestamp of a removed erase](checker-refuses-tie-with-removed-erase.md)
 - [The S7 checker took an entry that was never replicated for the winner](checker-took-unreplicated-entry-for-winner.md)
+- [A cleanup left the sibling's entries in a segment that had returned](cleanup-skipped-returned-segment.md)
 - [A clock test ordered writes that were milliseconds apart](clock-test-ordered-close-writes.md)
 - [Commands failed for a wrong reason](commands-named-wrong-causes.md)
 - [A committed write was reported as refused](committed-write-reported-as-refused.md)
+- [Concurrent imports of one id mixed](concurrent-imports-mixed.md)
 - [Concurrent writes make a token cover an entry that was never replicated](concurrent-writes-cover-unreplicated-loss.md)
 - [A conditional put did not fail over to a replica of 0.3.0](conditional-put-did-not-fail-over.md)
 - [One page of conflicts needed the token parts of all shards](conflict-list-needed-all-token-parts.md)
@@ -76,6 +82,8 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A connection reset gave one ETag two winners](etag-after-connection-reset.md)
 - [Expensive plans blocked a replica and exceeded its memory](expensive-plans-blocked-replica.md)
 - [An expired add returned its deleted memory](expired-add-returns-deleted-memory.md)
+- [A short key lifetime prevented every delete of an expired memory](expiry-permit-outdated.md)
+- [One memory stopped the deletes of all expired ones](expiry-sweep-stalled.md)
 - [An export omitted a delete that its backup lacked](export-omitted-gaps-of-backup.md)
 - [A restore and `GET /v1/log` served a memory whose delete was lost](export-omitted-lost-removal.md)
 - [Exports had raw line separators, and imports a wrong date](export-separators-and-import-dates.md)
@@ -89,6 +97,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [Two full regions waited for each other's compaction](full-regions-waited-for-each-other.md)
 - [A half-closed connection gets no response](half-closed-connection.md)
 - [A later update exposed half of a batch](half-of-a-batch.md)
+- [A hand-over revived a memory that the old disk had put again](hand-over-revived-a-deleted-memory.md)
 - [A hash collision hid a search result](hash-collision-hid-result.md)
 - [A heal blocked the updates that had worked during the partition](heal-blocked-conditional-writes.md)
 - [A heal ended the warning before its backlog had arrived](heal-ended-warning-before-backlog.md)
@@ -96,6 +105,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A stored batch with an unknown outcome blocked its assistant's updates](held-batch-blocked-updates.md)
 - [Flow control cut off a 429](http2-refusal-cut-off.md)
 - [HTTP/2 uploads exceeded the memory of their connections](http2-windows-exceeded-memory.md)
+- [The cleanup after a split did not end on an idle replica](idle-cleanup-never-ended.md)
 - [`If-Match` had two winners after a crash, a restart or a heal](if-match-had-two-winners-after-fault.md)
 - [`If-Match` lost updates on a healthy cluster](if-match-lost-updates.md)
 - [An import after a restore returned erased memories](import-after-restore-returned-erased.md)
@@ -104,7 +114,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [An import kept the dates of an id's first line](import-kept-dates-of-first-line.md)
 - [An import lost to a repeated add without a report](import-lost-to-repeated-add.md)
 - [An updated import took the date of a different import](import-takes-date-of-different-import.md)
-- [Two imports are reported as lost to each other (open)](imports-lose-to-each-other.md)
+- [Two imports are reported as lost to each other](imports-lose-to-each-other.md)
 - [Imports undid later writes, or reported a wrong outcome](imports-undo-later-writes.md)
 - [mem0's `erase_user` and `reset` left memories or references](incomplete-mem0-erasure.md)
 - [Conflict reports named the wrong writes, or ended early](inexact-conflict-reports.md)
@@ -162,13 +172,16 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [mem0's blocking search hides a lost write](mem0-entity-search-hides-loss.md)
 - [An export of mem0's data during use lacks locators](mem0-export-lacks-locators.md)
 - [mem0 hid the report of a lost write](mem0-hid-lost-write.md)
+- [Concurrent mem0 deletes left an entity's name stored](mem0-kept-entity-after-concurrent-deletes.md)
 - [mem0's `reset` left the references of a concurrent add](mem0-reset-left-references.md)
 - [A mem0 update wrote other fields than its caller had set](mem0-update-writes-wrong-fields.md)
 - [Adding a member blocked deletes on a full replica](member-change-blocked-full-disk.md)
+- [`cluster remove` through a load balancer reached another shard](member-removal-reached-another-shard.md)
 - [A memory shortage destroyed intact entries](memory-shortage-as-damage.md)
 - [A read of several shards had a `Recall-Time` before its token](merged-read-time-before-its-token.md)
 - [A restore changed the origins of merged memories](new-disk-purged-at-once.md)
 - [An old data directory undid a restore](old-data-directory-undid-restore.md)
+- [An old disk made current ones obsolete](old-disk-made-current-ones-obsolete.md)
 - [Old copies of data directories served deleted memories](old-disks-as-majority.md)
 - [An update on old disks lost to a version that its session had read](old-disks-missed-session-read.md)
 - [Three refusing members hid the rest of their shard from a forwarder](one-region-hid-a-shard.md)
@@ -176,9 +189,11 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [The two test harnesses could take each other's ports](overlapping-test-ports.md)
 - [An oversized line ended `import --skip-invalid`](oversized-line-ended-import.md)
 - [An update was served before a parent from an unannounced origin](parent-of-unannounced-origin.md)
+- [A shard that was paused during a revocation accepted the key after it resumed](paused-shard-accepted-a-revoked-key.md)
 - [The check of the planted bugs corrupted its own tree](planted-bugs-applied-with-fuzz.md)
 - [The text of an import was misreported after an update of its embedding](protected-import-text-misreported.md)
 - [A purge wrote an oversized segment](purge-wrote-oversized-segment.md)
+- [A put in transit undid a later update of its session](put-in-transit-undid-update.md)
 - [The Python package broke smaller contracts](python-framework-contracts.md)
 - [The Python client exceeded its timeout](python-timeout-is-no-deadline.md)
 - [A burst of concurrent calls disabled a Python session](python-token-exceeds-header-limit.md)
@@ -212,7 +227,9 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A repair deleted an intact previous version or concurrent update](repair-deleted-intact-versions.md)
 - [A repair restored a version from before a lost delete](repair-ignored-lost-delete.md)
 - [A repair deletes a previous version that its peers store](repair-ignores-versions-of-peers.md)
+- [A repair of two lost versions restored a much older one](repair-of-two-lost-versions.md)
 - [A repair restored an older version than the previous one](repair-restores-unflushed-older-version.md)
+- [A repair waited forever for the members of the sibling shard](repair-waited-for-sibling-shard.md)
 - [A repeated batch had no effect after a repair, and did not say so](repeat-below-own-repair.md)
 - [A repeated add had two dates](repeated-add-had-two-dates.md)
 - [The repeat of a lost erase removed later memories](repeated-erase-removed-later-memories.md)
@@ -228,12 +245,14 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A restore with deletions removed a live memory or returned an erased one](restored-deletions-were-wrong.md)
 - [`restore replica` returned erased content](restored-replica-kept-erased-content.md)
 - [A delayed put of a 0.1.0 client undid a delete](retired-header-was-ignored.md)
+- [A write that returned after a pause or crash was a second winner of its ETag](returning-write-was-second-winner.md)
 - [A process that was reverted with its RAM reused sequences](reverted-process-reused-sequences.md)
 - [An index backlog blocked the revocation of the key that caused it](revocation-during-index-backlog.md)
 - [A revocation waited behind a write that its peer had no RAM for](revocation-waits-with-exhausted-ram.md)
 - [The waiting requests of a revoked key reached later writes](revoked-key-reached-later-writes.md)
 - [Rotations broke running clients](rotations-broke-running-clients.md)
 - [A salvage file kept deleted content while a member was down](salvage-file-kept-deleted-content.md)
+- [A repair waited forever for a removed member](salvaged-removal-after-zeros.md)
 - [A scoped admin was told that its key did not exist](scoped-revocation-got-false-404.md)
 - [`Recall-Shard` named the child for an answer of its parent](shard-header-named-the-child.md)
 - [Replicas in one cgroup each assumed all of its memory](shared-cgroup.md)
@@ -244,6 +263,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A lone survivor's backup omitted the entries after a corrupt one](stale-backup-omitted-intact-entries.md)
 - [A stale replica returned to service before it had caught up](stale-replica-deadline.md)
 - [A stripe that stalled before its first byte blocked its link without a timeout](stripe-stalled-before-first-byte.md)
+- [Stripes opened on a slow link](stripes-opened-on-a-slow-link.md)
 - [The temporary file of a failed merge kept erased content](temporary-file-kept-erased-content.md)
 - [Two checks assumed that a run gives enough samples](tests-assumed-enough-samples.md)
 - [Four tests assumed that their own thread keeps running](tests-assumed-their-thread-runs.md)
