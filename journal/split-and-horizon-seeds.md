@@ -118,6 +118,6 @@ So 20,000 consecutive seeds with tombstones passed, of which 10,000 ran on the l
 | 16920904, 16921213, 16922888 | R3: a node is not ready | [Product](bugs/repair-waited-for-sibling-shard.md) | The activation was in a salvage file. The three logs show the same state, and only the scenario ran with the fix. |
 | 16922825 | P1: a node stays detached | [Product](bugs/idle-cleanup-never-ended.md) | The cleanup waited for a flush that it had not requested. |
 | 16927193 | P1: a node keeps a foreign entry | [Product](bugs/cleanup-skipped-returned-segment.md) | A replaced segment returned after a power loss. |
-| 16938954 | I2: only another shard holds an entry | Probably the checker, open | After the activation, a member wrote an add of its own child, lost power 8 ms later, and was removed as unreachable. Only a member of the sibling received that entry, so that attempt had no second copy. |
+| 16938954 | I2: only another shard holds an entry | Checker | After the activation, a member wrote an add of its own child, lost power 8 ms later, and was removed as unreachable. Only a member of the sibling received that entry, so that attempt had no second copy. |
 
-I2 accepts such an entry if its disk was destroyed, but not if its origin was removed. It should require only the entries that a replica wrote for its sibling's range, since W1 covers the acknowledged ones. That is not changed yet.
+I2 accepts such an entry if its disk was destroyed, but not if its origin was removed. It should require only the entries that a replica wrote for its sibling's range, since W1 covers the acknowledged ones. [A narrower exemption](checker-changes-review.md#i2-and-a-removed-origin) has corrected it.

@@ -14,6 +14,7 @@ use super::Read;
 use crate::Simulation;
 use crate::disk::scan_entries;
 use crate::model::{EntryId, get_entry_id, get_last_entry, holds_entry, list_entry_ids};
+use crate::process::Node;
 
 pub use self::state::Splits;
 
@@ -243,6 +244,21 @@ pub fn find_unfinished_split(
         .then(|| format!("is {phase:?} in shard {}, and belongs to {expected_id}", status.shard_id))
 }
 
+/// Whether a member of `shard` wrote the frame `id` after the activation that separates it from
+/// `holder`, and was removed before a staying member of `shard` held it. The cut need not have that
+/// frame. W1 checks that it was not acknowledged.
+fn is_lost_with_origin(simulation: &Simulation, shard: &Shard, id: EntryId, holder: &Node) -> bool {
+    let served_id = simulation.observations.splits.served_at_commit.get(&id);
+    let origin_name = simulation.model.find_entry(id).map(|entry| entry.origin().replica);
+    let mut members =
+        simulation.nodes.iter().filter(|machine| machine.shard.id.is_related_to(shard.id));
+    served_id.is_some_and(|served_id| !served_id.is_related_to(holder.shard.id))
+        && members
+            .clone()
+            .any(|machine| machine.is_retired && Some(machine.member.name) == origin_name)
+        && members.all(|machine| machine.is_retired || !machine.ever_held.contains(id.0, id.1))
+}
+
 /// Checks a converged replica against what the other shards and all tokens know.
 pub fn check_final_state(simulation: &Simulation, node: usize) {
     let (shard, watermark) =
@@ -262,9 +278,10 @@ pub fn check_final_state(simulation: &Simulation, node: usize) {
         // An old disk can bring an unacknowledged write back after the cut.
         let frame_id =
             get_entry_id(get_last_entry(simulation.model.get_frame(get_entry_id(entry))));
-        let survives = |machine: &crate::process::Node| {
+        let survives = |machine: &Node| {
             let process = machine.process.as_ref().filter(|_| !machine.is_retired);
             process.is_some_and(|process| holds_entry(&process.watermark, entry))
+                && !is_lost_with_origin(simulation, shard, frame_id, machine)
         };
         let was_destroyed =
             simulation.nodes.iter().any(|machine| machine.destroyed_frames.contains(&frame_id));

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use recallstore_model::{ErrorCode, ShardId, SplitPhase, SplitRequest};
 use recallstore_replica::{Directory, Readiness, Worker};
-use recallstore_simulator::{Corruption, Crash, Image, MemberRequest, Parameters, Simulation};
+use recallstore_simulator::{
+    Corruption, Crash, Image, MemberRequest, Parameters, RetryStyle, Simulation,
+};
 
 use crate::losses::WIPE_AND_RESTART;
 use crate::{SECOND, UNTIL_HEALED, put_memories};
@@ -442,4 +444,30 @@ fn a_single_snapshot_from_before_the_split_catches_up_in_its_child() {
     cluster.check_recovery();
     assert_eq!(get_text(&mut cluster, 1, UPPER).unwrap(), "second text");
     assert!(!cluster.is_stored(1, "first text of alice"));
+}
+
+/// The write follows the activation, so it is not in the cut, and the sibling's copy does not count.
+#[test]
+fn an_unacknowledged_write_that_only_the_sibling_received_is_lost_with_its_origin() {
+    let mut cluster = start_cluster(&[6]);
+    cluster.send_split_request(0, ShardId::ROOT, &build_request("m"));
+    (0..6).for_each(|node| run_until_phase(&mut cluster, node, SplitPhase::Activated));
+    // Nodes 0 and 1 receive no further report, and so keep their link while the others detach.
+    for (sender, receiver) in (2..6).flat_map(|sender| [(sender, 0), (sender, 1)]) {
+        cluster.block_traffic(sender, receiver, UNTIL_HEALED);
+    }
+    [2, 4].into_iter().for_each(|node| run_until_phase(&mut cluster, node, SplitPhase::Detached));
+    cluster.partition_nodes(&[0, 1], UNTIL_HEALED);
+    cluster.set_assistant(LOWER);
+    let write = cluster.begin_put("late", "text without a second copy");
+    cluster.set_retry_style(write, RetryStyle::OpaqueKey);
+    let attempt = cluster.create_attempt(write, 0);
+    cluster.deliver_attempt(attempt, 0);
+    cluster.run_for(SECOND / 5);
+    assert!(cluster.is_stored(1, "text without a second copy"));
+    assert!(!cluster.get_attempt_result(attempt).is_some_and(Result::is_ok));
+    cluster.retire_node(0);
+    cluster.repeat_until_acknowledged(MemberRequest::RemoveUnreachable, 0);
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(2, "late"), Err(ErrorCode::NotFound));
 }
