@@ -153,4 +153,44 @@ A sixth model read these changes, none of which it had written. It planted no bu
 | The black-box check prefers an attempt whose ETag fits when it attributes a commit. | Slightly weaker | It changes only the order of the attempts without a response. A conditional update that lands on the wrong generation now passes if it has no response and another such attempt could have written the entry, even with other values. An acknowledged one is still checked. |
 | It counts a delete by filter among what its session can have seen. | As strict | The token of an acknowledged request covers its entries (S3), so that put is not concurrent. The opposite check, that a session's own delete is never reported, still uses only what was certainly seen. |
 
-That model's own change, which nobody else has read: with `--tombstone-retention`, the operation `restore_replica` refills a replica that reports an obsolete disk. It used to time out there.
+That model's own change, which the next section reviews: with `--tombstone-retention`, the operation `restore_replica` refills a replica that reports an obsolete disk. It used to time out there.
+
+# The changes up to `14d559c6`
+
+A seventh model read these changes, none of which it had written. The verdicts rest on reading, unless they name a run.
+
+| Change | Verdict | Evidence, and what it misses |
+|---|---|---|
+| E1 accepts a superseder that was lost after the removal. | As strict | Only entries that were removed before the loss get it. "Removed" means on any replica, so a second replica could still remove that entry after the loss. |
+| The model gives up a version with its lost superseder. | As strict | One header in any member's durable log keeps the version required. |
+| S7 ignores a sibling's copies. | As strict | The focus is on one shard only after convergence, when no link to the sibling exists. Before that, every copy still counts. |
+| W5's bound grows by member changes. | As strict | W5 lets them pass every backlog. Nothing bounds their number, in the promise either. |
+| The simulated client adds a required token part. | As strict for S3 | The read is still compared with the whole session. The client calls the product's `check_placeholders`, so a needless `token_part_required` would pass. |
+| `batching.rs` has a commit budget of 1 MiB. | As strict | With 512 B the six older tests still pass, and only the new one, for 630 writes a second, fails. The product's budget is 512 KiB to 8 MiB. |
+| The growth clients read a missing `Recall-Shard` as `s`. | As strict for the answers | Each memory is then compared with the response's one watermark, so none escapes. They no longer notice a missing header, which `forwarding.rs` asserts. |
+| `merged_reads` ignores `read_at` and `shard_read_at`. | As strict | Two clusters cannot have equal dates. `splits.rs` requires `read_at` to be one of the shards' dates, but not the earliest. |
+| `restore_replica` refills an obsolete disk. | Too weak, and narrowed | It accepted a backup of any age, although E5 allows only one that is older than the retention. A younger one now fails the run, so the known issue of an early refusal can show there. Two runs with a retention of 4 s passed, with 16 restores, of which two were obsolete. |
+
+## The exemptions for expiry
+
+| Check | Now |
+|---|---|
+| X1 | A read's date must be one that its replica had between the arrival and the response, and C6 bounds that by the wall clocks. The planted bug `read-with-outdated-date` is caught. The black-box leases still trust `read_at`. |
+| R3 | Replicas must answer equally whenever their dates hide the same memories among those that the query selects. |
+| S7 | Every memory is compared, with its `expires_at`. One may vanish or appear without a loss only if its own expiry is at or before the date of the state that lacks it. One that had expired without a delete may return with a reported loss. |
+| T3 | A timestamped key is refused only if the replica holds an expiry delete that is older than the key lifetime. The history retention no longer suffices. The check does not require that the replica has removed the attempt. |
+
+The fixed seeds pass, and so do 400 each from 2,000,000,050, 2,008,000,000, 2,016,000,000, 3,000,000,000 and 16,940,000. None of these checks found a bug in the product. No planted bug tests the narrowed R3, S7 or T3.
+
+## I2 and a removed origin
+
+Seed 16938954 was the checker's fault. I2 promises that the cut has the writes which a replica took for its sibling's range, but the check required every entry that any sibling held.
+`an_unacknowledged_write_that_only_the_sibling_received_is_lost_with_its_origin` failed with the seed's message. Its first version blocked only the origin's links, and the sibling then relayed the entry, so the origin's peers must have detached.
+
+Requiring only the writes for a sibling's range would have accepted more than necessary. An entry is now exempt only if all of these hold:
+
+- Its origin committed it after the activation that separates it from the holder.
+- That origin belonged to the shard, and was removed.
+- No staying member of the shard ever held it.
+
+W1 still requires it if it was acknowledged. With only this change the seed passes on a4c606cb, and `write-ignores-activation` is still caught. No other model has read this exemption.

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import itertools
+import math
 import shutil
 import time
 from collections import defaultdict
@@ -28,6 +29,7 @@ class Backups:
         self._cluster = injector.cluster
         self._paths = (self._cluster.directory / f"{index}.backup" for index in itertools.count())
         self._latest_path: Path | None = None
+        self._latest_start_time = 0.0
 
     async def restore_replica(self) -> bool:
         """The previous backup is an old disk, which can predate compactions and members."""
@@ -42,15 +44,19 @@ class Backups:
         return True
 
     async def _wait_until_restored(self, target: Replica) -> None:
-        """Refills `target` if a short tombstone retention has made its backup obsolete (E5)."""
+        """Refills `target` if its backup is obsolete, which E5 allows only after the retention."""
         cluster = self._cluster
+        retention_s = cluster.options.tuning.get("tombstone_retention_seconds", math.inf)
 
         def is_decided(status: Json) -> bool:
             is_obsolete = "obsolete disk" in (status["refusal_cause"] or "")
-            return status["state"] == "ready" or (is_obsolete and cluster.options.drops_tombstones)
+            return status["state"] == "ready" or is_obsolete
 
         status = await cluster.wait_for_status(target, "ready state", is_decided)
         if status["state"] != "ready":
+            age_s = time.monotonic() - self._latest_start_time
+            message = f"E5: the backup on {target.name} is obsolete at the age of {age_s:.1f} s"
+            assert age_s >= retention_s, f"{message}, before the retention of {retention_s} s"
             await cluster.restart_without_data(target)
             await cluster.wait_until_ready(target)
 
@@ -99,6 +105,7 @@ class Backups:
     async def _take_backup(self) -> Path:
         cluster, path = self._cluster, next(self._paths)
         source = self._injector.rng.choice(cluster.replicas)
+        self._latest_start_time = time.monotonic()
         minimum = await cluster.fetch_synced_watermark(source)
         creation = cluster.run_until_success(source, "backup", "create", path, "--json")
         created = await self._injector.run_disrupted(creation, source)

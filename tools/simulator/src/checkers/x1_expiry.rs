@@ -1,6 +1,6 @@
-//! X1: an expired memory takes no update. X2: it is deleted only after every member's clock has
-//! reached its expiry, and that delete destroys no extension and no later put. X3: once the faults
-//! stop, it is deleted.
+//! X1: a read has its replica's date, and an expired memory takes no update. X2: it is deleted only
+//! after every member's clock has reached its expiry, and that delete destroys no extension and no
+//! later put. X3: once the faults stop, it is deleted.
 //!
 //! S1 verifies that every read omits exactly the memories that had expired at its reported date.
 
@@ -11,7 +11,8 @@ use std::time::Duration;
 use recallstore_model::{DateTime, Entries, OperationKind};
 
 use self::state::ExpiryDelete;
-use super::commit::{Change, Commit};
+use super::Read;
+use super::commit::{Change, Commit, ExecutionWindow};
 use super::p1_splits::iter_acknowledged_writes;
 use crate::Simulation;
 use crate::host::compute_wall_time;
@@ -25,6 +26,19 @@ const DELETE_TIMEOUT: Duration = Duration::from_secs(60);
 
 fn compute_date(simulation: &Simulation, offset_nanoseconds: i64) -> DateTime {
     compute_wall_time(simulation.now, offset_nanoseconds).into()
+}
+
+/// The replica must have had `date` between the arrival of `read` and its response. C6 compares the
+/// replica's date with the wall clocks.
+pub fn check_read_date(simulation: &Simulation, read: &Read, date: DateTime) {
+    let Read { node, arrived_at, query, .. } = read;
+    let ExecutionWindow { min_date, max_date, .. } =
+        ExecutionWindow::new(simulation, *node, *arrived_at);
+    require!(
+        "X1",
+        (min_date..=max_date).contains(&date),
+        "node {node} answered {query:?} with the date {date}, outside {min_date} to {max_date}"
+    );
 }
 
 pub fn check_change(commit: &Commit<'_>, Change { record, base, .. }: &Change) {
