@@ -194,3 +194,18 @@ Requiring only the writes for a sibling's range would have accepted more than ne
 - No staying member of the shard ever held it.
 
 W1 still requires it if it was acknowledged. With only this change the seed passes on a4c606cb, and `write-ignores-activation` is still caught. No other model has read this exemption.
+
+## Erased ids and overload
+
+The same model read these later changes. It ran nothing for them, and narrowed none.
+
+| Change | Verdict | Evidence, and what it misses |
+|---|---|---|
+| E4 accepts the last erase of each quarter of the tombstone retention. | Weaker than E4 | The promise is about ten erases of each assistant, but the exemption has no age limit. A log that kept one erase of every quarter forever would pass. |
+| T3 accepts the refusal of an old erased add. | Slightly weaker than T3 | As for a delete, it takes the age from the timestamp, and not from how long the replica has held the attempt. The erase need not be one that the replica holds, but the memory must be gone there. |
+| E1 and E5 accept a dropped header of an erased memory. | As strict | Every original member must have held both the version and an erase of it for the retention, and no usable disk may store a version that would return. The drop is now also required. |
+| C1 finds a served entry by its id. | As strict | Fewer versions count as absent. |
+| The test of the plan's limit uses 384 B instead of 1,024 B. | As strict | A dead entry takes 9 B instead of 21 B, so the plan holds slightly fewer entries than before. |
+| `overload_moves_only_the_refused_request_and_further_rounds_need_budget` starts a second client. | Weaker | That client has no budget from the start, so the test no longer shows that a further round uses up the budget. |
+| `the_cache_gets_what_the_other_parts_leave` allows 500 checks for an excess of 300 MiB. | Follows the new policy | The final capacity is as exact. A new test requires an immediate eviction above the critical size. |
+| `test_balancer.py` requires `r1-6` among the members, instead of last. | As strict | It now also requires the addition and the removal on each other member of the shard. |
