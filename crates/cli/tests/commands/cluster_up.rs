@@ -83,8 +83,11 @@ fn killed_replica_is_reported_and_the_others_keep_serving_after_sighup() {
 
 #[test]
 fn port_in_use_is_reported_and_stops_the_other_replicas() {
-    let cluster = build_pair().create_stopped().unwrap();
-    for address in [cluster["r2-1"].address, cluster["r2-1"].peer_address] {
+    // Each case has its own ports, because another test's child process can briefly hold a listener
+    // that this test has closed.
+    let clusters = [(); 2].map(|()| build_pair().create_stopped().unwrap());
+    let addresses = [clusters[0]["r2-1"].address, clusters[1]["r2-1"].peer_address];
+    for (cluster, address) in clusters.iter().zip(addresses) {
         let _listener = TcpListener::bind(address).unwrap();
         let output = run_command(cluster.directory(), &["cluster", "up"]);
         for message in ["r2-1 failed to start", &address.to_string(), "in use"] {
