@@ -81,3 +81,16 @@ The build was 0124bd5f with LTO, and the plan was the same, with the growth from
 - **Nothing failed or took over a second, and no p99 doubled.** Only the write p99 during the copy missed its limit, by 5 ms.
 - **The hosts were much quieter than in the first attempt,** so this run does not say how much each fix gained. The sources now read about twice what they send, with their searches, instead of five times.
 - **Afterwards the shards' requests were within 4% of their mean.** The replicas stored 6.2 to 8.6 GB, with a median of 6.3, but those samples are up to a minute old, from around the end of the cleanup, so the balance of bytes is not shown.
+
+### With a kill and a lost region
+
+A first attempt never started, because the previous run's replicas had not been stopped. In the second, a new replica was killed for 15 s at second 115, and all replicas of one region for 60 s at second 150, during the copy. All 217,527 verified answers were right.
+
+| Seconds | 40 to 100 | 100 to 150 | 150 to 210, without the region | 210 to 375 | 380 to 520, the cleanup |
+|---|---|---|---|---|---|
+| Search / write p99, ms | 105 / 648 | 36 / 105 | 420 / 569 | 120 / 261 | 21 / 85 |
+| Failed or over 1 s | 0.12% | 0.005% | 0.36% | 0.0001% | 0 |
+
+- **The command finished unaided after 482 s.** Half, 90% and all of the replicas were complete after 437, 480 and 481 s, and the last one had 1.3 times the entries. The traffic ended a minute before that.
+- **0.052% of the operations failed or took over a second during the growth, or 0.026% without `behind_token`.** That misses the 99.99%. Most were in the 10 s after the region's death, when 1.5% did, and four machines took the whole load beside the copy. The slow writes before the growth were not diagnosed.
+- **A paced copy has a long tail.** The last new replica received 110,000 to 140,000 entries a second until it lacked 470,000. It then gained only 6,000 a second on the writes, and needed 70 s for that rest, with idle cores, while a source lost about 20% to its host.
