@@ -121,3 +121,16 @@ So 20,000 consecutive seeds with tombstones passed, of which 10,000 ran on the l
 | 16938954 | I2: only another shard holds an entry | Checker | After the activation, a member wrote an add of its own child, lost power 8 ms later, and was removed as unreachable. Only a member of the sibling received that entry, so that attempt had no second copy. |
 
 I2 accepts such an entry if its disk was destroyed, but not if its origin was removed. It should require only the entries that a replica wrote for its sibling's range, since W1 covers the acknowledged ones. [A narrower exemption](checker-changes-review.md#i2-and-a-removed-origin) has corrected it.
+
+## 40,000 seeds on one commit
+
+On 3dd7ccfd, 20,000 seeds from 17,100,000 (splits) and 20,000 from 1,017,100,000 (splits and dropped tombstones) ran to their end, in about ten minutes. Four failed, so neither series is clean. No checker found a revived memory or a wrong ranking.
+None of the four is diagnosed, and none has a scenario yet.
+
+| Seed | Message | What its log shows |
+|---|---|---|
+| 17105659, 17111508 | R3: a node is not ready after 60 s | The last copy of an entry became unreadable, the other member's disk was wiped, and both restarted. Both then wait for a connection to all members. |
+| 17116014 | S3: a node reports a lost write | It was not read. |
+| 1017115834 | M1: a drain is not acknowledged after 60 s | Each attempt is refused, because the split of the shard is unfinished. |
+
+All 119 planted bugs were caught on 4d895c91. The one that was added afterwards was caught on its own.
