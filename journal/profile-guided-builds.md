@@ -38,3 +38,20 @@ The script merges with `--sparse`. Otherwise code that the training did not run 
 ## What failed
 
 - The first two training runs wrote no usable profile, because the harnesses end replicas with SIGKILL. LLVM's continuous mode survives that, but omits the value profiles, and `llvm-profdata` then rejects the files as truncated. The script uses `cluster up`, whose replicas exit normally.
+
+## The first run of the whole script
+
+`scripts/build-with-profile` ran on 2a13786e on an idle 32-core machine, with `llvm-profdata` 22.1 from conda-forge. Two other release builds ran beside it at a lower priority, for the first 6 and 12 minutes.
+
+| Step | Result |
+|---|---|
+| The generator's debug build | 92 s |
+| The instrumented build | 521 s |
+| The training | Both protocols sustained 3,000 operations a second, and none of 1,254 verified answers was wrong. |
+| The merge | It succeeded. |
+| The build with the profile | **Stopped after about 12 minutes,** in the last crate, which includes LTO. It had printed no warning or error. |
+
+The measurement allowed the script 24 minutes, on the wrong guess that it needs 20 and that the second build is no slower than the first. Whether that build was about to finish is unknown.
+
+So **the script has not yet produced an executable, and the gain has no quiet measurement.** The only evidence remains the six pairs above, which saved 13 to 22% on an overloaded machine.
+It is also unknown whether untrained work, such as keyword searches, large scans and rebuilds, gets slower. [The plain build's figures](main-job-after-profiles.md) and their commands are ready for that comparison; build the executable first, without a timeout.
