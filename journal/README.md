@@ -76,6 +76,7 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Corruption of the last copy](lost-entries.md)
 - [Telling a session that its write is lost](lost-writes.md)
 - [The main job after the framed protocol and the new write and read paths](main-job-after-frames.md)
+- [The main job after the cheaper commit path, and a profile-guided build that did not finish](main-job-after-profiles.md)
 - [The main job after shards, keyword search and batched replication](main-job-after-shards.md)
 - [Where the main job's CPU goes](main-job-cost.md)
 - [Exact numbers through MCP](mcp-numbers.md)

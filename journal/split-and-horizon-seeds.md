@@ -130,7 +130,7 @@ None of the four is diagnosed, and none has a scenario yet.
 | Seed | Message | What its log shows |
 |---|---|---|
 | 17105659, 17111508 | R3: a node is not ready after 60 s | The last copy of an entry became unreadable, the other member's disk was wiped, and both restarted. Both then wait for a connection to all members. |
-| 17116014 | S3: a node reports a lost write | It was not read. |
+| 17116014 | S3: a node reports a lost write | A bit flip destroyed the origin's copy of an unacknowledged write. A peer appended an intact copy 0.1 s before the origin declared that entry lost. |
 | 1017115834 | M1: a drain is not acknowledged after 60 s | Each attempt is refused, because the split of the shard is unfinished. |
 
 All 119 planted bugs were caught on 4d895c91. The one that was added afterwards was caught on its own.
