@@ -2,6 +2,11 @@
 //! usable disk stores a version that it hides. Once the faults stop, each one is dropped.
 //!
 //! The model keeps every tombstone, so S1 verifies in every read that nothing returns.
+//!
+//! A dropped id counts as never written, and has an empty trace. The header of an erased memory is
+//! retained from its erase on, and stays if a cut-off region had repeated its add after the erase
+//! and then updated it. An assistant's latest erase stays. A replica on an obsolete disk links to
+//! no member, answers `catching_up`, and reports the entries that only it holds.
 
 mod state;
 

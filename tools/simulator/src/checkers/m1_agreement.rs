@@ -1,4 +1,14 @@
 //! M1: a replica's members follow from its configuration and its log, and all replicas converge.
+//!
+//! "All members" in the other promises means those that the replica knows. While replicas disagree
+//! on them, tokens omit no further writes, and no further entries are removed. A new member starts
+//! with every member whose removal is not acknowledged, so it can complete that removal.
+//!
+//! If all older members lose an addition while the new member is cut off, and their configuration
+//! files lack it too, nothing names that member until it reaches them. Removing such a holder
+//! without a drain has the same effect. Before they declare an entry lost, they give it 1 s from
+//! their start to connect. They give it 30 s if they hold one of its entries, have a corrupt key or
+//! membership entry, or know no other member.
 
 use recallstore_model::{MemberChange, VersionVector};
 

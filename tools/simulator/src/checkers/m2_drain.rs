@@ -1,4 +1,7 @@
 //! M2: a replica writes its removal only after two other members hold all that it confirmed.
+//!
+//! Both are ready, so concurrent drains leave at least two members. One of them is known to all
+//! members, so drains in a partition cannot split the cluster.
 
 mod state;
 

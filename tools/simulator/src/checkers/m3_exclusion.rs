@@ -1,4 +1,7 @@
 //! M3: a removed replica that reaches a member gets no link, and stops serving.
+//!
+//! That also holds after later restarts. A new disk copies from a replica that knows of its own
+//! removal only if no other member holds that removal.
 
 use std::time::Duration;
 

@@ -1,5 +1,10 @@
 //! P1: each assistant has one shard, and a split changes no answer and loses no write. I1 to I5 are
-//! the invariants in `docs/architecture.md` from which that follows.
+//! the invariants in `crates/replica/src/control/split.rs` from which that follows.
+//!
+//! Origins, sequences, vector ids and ETags stay the same, and no replica keeps another shard's
+//! assistant after a split is complete. Writes wait for up to about 0.4 s while the members of a
+//! child reconnect. A write that the activation overtakes gets `no_peer`, and a token from a child
+//! gets `behind_token` on a replica that lacks the activation.
 
 mod state;
 

@@ -1,5 +1,15 @@
 //! R5: a replica that has stopped applying its peers' entries stops serving, unless the cause is
 //! an index backlog of its whole region. W5 then requires that it serves, but not beyond 60 s.
+//!
+//! - A replica stops if it applies nothing of what its peers send for 3 s longer than some ready
+//!   peer, or if it cannot receive entries that a peer of its region and one more replica hold. So
+//!   replicas whose disks all fill together keep serving.
+//! - It serves again when it holds what its peers had when it resumed, or when no connected peer
+//!   has offered the remainder for 10 s.
+//! - A replica that a full disk has stopped stays a second copy for the peers whose writes it still
+//!   applies, so that their deletes can free it.
+//! - In a region whose index is behind, replicas serve until an origin's entries have waited for 50
+//!   s without progress.
 
 mod state;
 

@@ -1,4 +1,14 @@
 //! S3: a read with a token reflects every acknowledged write of its session.
+//!
+//! If every member reports that it lacks such a write, the answer is `session_write_lost`, with a
+//! new token. Beyond 8 origins, a token omits the writes on finished origins that every member has
+//! held. The session's next entry then *depends* on them, and a replica that holds it without them
+//! answers `catching_up`.
+//!
+//! A token cannot list every write, so `session_write_lost` can name another session's corrupt
+//! entry. That entry must be replicated, must lie between two of the session's writes on one
+//! origin, and must have an assistant that is illegible or matches the token's filter of written
+//! assistants. Beyond 8 origins, it can be on any origin. The session gets the error once.
 
 use recallstore_model::{ErrorCode, MemberChange};
 use recallstore_replica::{ReadContext, SessionLoss};

@@ -1,4 +1,7 @@
 //! S6: damage is never served, is reported only where a bit was flipped, and is repaired.
+//!
+//! A read error counts as corruption. A read for which the kernel lacks memory does not, and is
+//! repeated until it succeeds.
 
 use recallstore_model::{Entry, ErrorCode, StoreError};
 use recallstore_replica::{AuditReport, Status};

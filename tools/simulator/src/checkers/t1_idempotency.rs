@@ -1,4 +1,9 @@
 //! T1: a replica that holds an attempt answers a repeat with its receipt or with `unknown`.
+//!
+//! A rate limit or an overload gives a repeat `unknown`, and refuses a request that has
+//! `Recall-First-Attempt`. During a split, a repeat can get `wrong_shard`, or `behind_token` for a
+//! child's token. The creation of an API key is repeatable only with the same caller's key and the
+//! same token key.
 
 use recallstore_model::limits::NO_MATCH_ID;
 use recallstore_model::{Entries, ErrorCode, Sequence, StoreError, VersionVector};

@@ -1,6 +1,15 @@
 //! T2: all attempts with a timestamped key write the same version, so none undoes a later write.
 //!
 //! The model gives the fields of an update the time of its key, and W3 compares its entry with that.
+//!
+//! Any receipt is final. A late delete or erase acts as it would have in time: it removes the later
+//! updates of the version that it deletes, and they are reported (C3, C5). Attempts that have an
+//! opaque key and the same `Recall-Key-Time` are one write too, but T3 treats their key as opaque.
+//!
+//! The *key lifetime* is the history retention, and at least `min_key_lifetime_seconds`. A replica
+//! that holds no attempt can refuse a key's time with `invalid_timestamp`. Neither a stall nor
+//! another session's write makes a retry's time invalid, unless that write has the same time to the
+//! nanosecond.
 
 mod state;
 

@@ -1,4 +1,7 @@
 //! W3: a frame holds exactly its request's operations, and no watermark divides a frame.
+//!
+//! An update stores the state that it read. So while it has arrived and the write that it read has
+//! not, the reads of its assistant wait or get `catching_up`.
 
 use recallstore_model::{Entry, OperationKind, VersionVector};
 use recallstore_replica::{MemoryChanges, Operation, WriteAction, WriteResponse};

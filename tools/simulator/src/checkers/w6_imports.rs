@@ -2,6 +2,10 @@
 //! that only imports wrote. It reports what the others hold.
 //!
 //! The model ranks its entries below every other write, so S1 verifies that they undo nothing.
+//!
+//! An id whose tombstone was dropped (E5) counts as never held. An import creates no memory in an
+//! assistant of which its replica holds an erase. Every erase of the assistant hides the import and
+//! its updates, whatever their times.
 
 use recallstore_model::{ImportOutcome, OperationKind, VersionVector};
 use recallstore_replica::{MemoryInput, WriteAction, WriteResponse};

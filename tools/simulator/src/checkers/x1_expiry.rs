@@ -3,6 +3,11 @@
 //! later put. X3: once the faults stop, it is deleted.
 //!
 //! S1 verifies that every read omits exactly the memories that had expired at its reported date.
+//!
+//! The delete of an expired memory also waits for the members' earlier writes, and is never
+//! reported as a conflict. An unreachable member delays it until it returns or is removed, and a
+//! slow clock delays it by its error. A requested purge first waits for these deletes. If they make
+//! no progress for 10 s, it removes only the other content, and `compact --wait` fails.
 
 mod state;
 
