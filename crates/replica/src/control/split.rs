@@ -1,4 +1,27 @@
 //! Proposes splits, and executes the steps that the protocol allows (journal/shard-split.md).
+//!
+//! The *plan* names the boundary and each member's child. Its proposal and its activation are log
+//! entries. A replica has a *stored shard*, which its log belongs to, and a *served shard*.
+//!
+//! | Phase | A replica enters it when | Effect |
+//! |---|---|---|
+//! | `proposed` | It holds a proposal. Of several, the one with the lowest hash is in force. | It writes no other proposal, and refuses its own drain. |
+//! | `activated` | It holds the activation, which any member writes after the first barrier. | It serves its child, and only that child's members hold its second copies. It still replicates everything. |
+//! | `detached` | All members hold the *cut*, the union of their version vectors at the second barrier. | It stores its child's id, closes all links, and drops the sibling's members. |
+//! | `complete` | The cleanup has finished. | The sibling's entries are compacted ranges, so sequences stay gapless. |
+//!
+//! Two replicas link only if their stored shards are equal. A detached replica tells each former
+//! member its child in the handshake, so one that was down or has an empty disk follows without the
+//! barrier. Until the cleanup ends, the sibling's histories are incomplete, so audits, conflict
+//! reports, repairs and backups ignore them.
+//!
+//! | Invariant | Reason |
+//! |---|---|
+//! | I1. At most one plan of a shard is activated. | All members have reported the same lowest proposal, and none writes another afterwards. |
+//! | I2. The cut has every write that a replica took for its sibling's range. | The commit thread checks the range, and reports the activation only between two commits. |
+//! | I3. Every acknowledged write has two copies within its child. | All members have held the cut, and later second copies are in the child. |
+//! | I4. A cleanup's compacted range never reaches the sibling. | The child's id is durable, and all links are closed, before the first one is written. |
+//! | I5. A parent's token part names only writes of the cut. | A part has the id of the snapshot that computed it, and a parent merges a child's part only if it holds those writes. |
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
