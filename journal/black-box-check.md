@@ -234,7 +234,7 @@ The harness also left each drill's added replica running. It now stops it.
 
 ## The release check
 
-Both attempts tested a release build of the product code of 46deea5, with four runs at once on a 32-core machine. [Testing](../docs/testing.md#the-black-box-check) has the command.
+Both attempts tested a release build of the product code of 46deea5, with four runs at once on a 32-core machine. [The tool's README](../tools/blackbox/README.md) has the command.
 Only the checker changed between them, in 627411c.
 
 | Attempt | Seed and options | Verified reads | Acknowledged writes | Faults + overlapping | Result |
@@ -410,7 +410,7 @@ The last rule failed `test_unreadable_sector_of_the_last_copy_loses_only_its_ent
 If the other replica declared them, the unused allowance for declarations hid the error.
 
 Runs with an optimized build of ef250c3. The first four ran side by side on 32 cores, at a load average of about 70, with every fault once.
-They have the options in [Testing](../docs/testing.md#the-black-box-check), except that seed 814 has `--sessions 24 --rate 400 --tenants 64`.
+They have the options in [the tool's README](../tools/blackbox/README.md), except that seed 814 has `--sessions 24 --rate 400 --tenants 64`.
 The last two ran on 2 cores, with few tenants so that conflicts are frequent.
 
 | Replicas | Seed and options | Verified reads | Entries | Reported conflicts checked | Violations |

@@ -1,6 +1,6 @@
 # An independent check of growth under faults
 
-A model that had not written the splits listed the promises of `docs/guarantees.md` and `docs/sharding.md`, and wrote `tools/regressions/growth/` from them. `docs/testing.md` has its commands.
+A model that had not written the splits listed the promises of `docs/guarantees.md` and `docs/sharding.md`, and wrote `tools/regressions/growth/` from them. `tools/regressions/README.md` has its commands.
 
 ## The design
 

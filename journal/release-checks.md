@@ -6,7 +6,7 @@ They ran on `80e76c8a` and shortly after, without LTO, on one machine with a loa
 
 | Check | Size | Result |
 |---|---|---|
-| [The upgrade check](../docs/testing.md#the-upgrade-check) from 0.4.0, and a growth | Two runs. One had 3,800 calls of the old client and CLI, 4,600 HTTP answers and 208 repeats. | No violation. One CLI call ended as unavailable, and succeeded when repeated. It fails if the last region's disks are wiped. |
+| [The upgrade check](../tools/regressions/README.md#the-upgrade-check) from 0.4.0, and a growth | Two runs. One had 3,800 calls of the old client and CLI, 4,600 HTTP answers and 208 repeats. | No violation. One CLI call ended as unavailable, and succeeded when repeated. It fails if the last region's disks are wiped. |
 | Each release wrote 3,500 random requests in five partitions, and was killed. Its answers were compared after the upgrade, a compaction, dropped tombstones, a growth and a restore. | Six runs with about 180 to 320 answers each | All equal, in ETags, vector ids, dates and score bits too. Origins and sequences were not compared, because a purge changes them. |
 | Empty, encoded and invalid path segments with seven methods, against 0.4.0 | 13,086 requests | 337 differ, only among 400, 404 and 405. |
 | The growth check with snapshots that cannot be recognized, overlapping faults and a tombstone retention of 3 to 8 s | Two runs, with 8,000 checked reads and 15 old disks, of which 9 were refused | No violation, and no current disk became obsolete. |

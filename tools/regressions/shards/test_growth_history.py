@@ -1,4 +1,4 @@
-"""Clients' histories while a cluster grows under faults. docs/testing.md has the longer form."""
+"""Clients' histories while a cluster grows under faults. ../README.md has the longer form."""
 
 import pytest
 
