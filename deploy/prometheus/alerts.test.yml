@@ -83,6 +83,7 @@ tests:
           - exp_labels: { instance: bad, severity: critical }
             exp_annotations:
               summary: One more failure leaves no peer for second copies, and writes are then refused.
+              description: Bring back a second peer, and restart nothing meanwhile.
 
   - name: a certificate fires with 20 days left, and not with 22
     interval: 1m
@@ -96,6 +97,7 @@ tests:
           - exp_labels: { instance: bad, severity: warning }
             exp_annotations:
               summary: A certificate expires within 21 days. Peers and clients then cannot connect.
+              description: Replace the certificate files. The replica loads them without a restart.
 
   - name: stalled checkpoints fire after one and a half retentions
     interval: 1m
@@ -125,6 +127,7 @@ tests:
           - exp_labels: { instance: stalled, severity: warning }
             exp_annotations:
               summary: A memory expired 2h 0m 0s ago, and is hidden but not deleted.
+              description: Start or remove the unreachable member, or correct the slow clock.
               runbook: docs/guarantees.md#expiry
 
   - name: id memory fires near its limit or three days before it, and not for a steady or a new store
@@ -145,6 +148,7 @@ tests:
           - exp_labels: { instance: full, severity: warning }
             exp_annotations: &ids_filling_memory
               summary: The stored ids and tombstones will soon fill their share of the RAM. New ids can then be refused.
+              description: Raise the memory limit of the replica.
               runbook: docs/sizing.md#ram
           - exp_labels: { instance: growing, severity: warning }
             exp_annotations: *ids_filling_memory
@@ -168,6 +172,7 @@ tests:
           - exp_labels: { instance: bad, severity: warning }
             exp_annotations:
               summary: Resident memory is 2GiB, far above memory_budget_mb.
+              description: Lower memory_budget_mb, or add RAM.
 
   - name: an outage fires, and a restart does not
     interval: 1m
@@ -185,6 +190,7 @@ tests:
           - exp_labels: { instance: bad, severity: warning, job: recallstore }
             exp_annotations:
               summary: The replica does not answer scrapes.
+              description: Read its log and start it again. Replace the disk only if that has failed.
               runbook: docs/runbooks.md#a-dead-disk
       - alertname: RecallstoreReplicaNotReady
         eval_time: 6m
@@ -192,12 +198,14 @@ tests:
           - exp_labels: { instance: bad, severity: warning }
             exp_annotations:
               summary: The replica has been catching up for 5 minutes, and serves no requests.
+              description: Read refusal_cause in its status, and check its links.
       - alertname: RecallstorePeerUnreachable
         eval_time: 6m
         exp_alerts:
           - exp_labels: { instance: bad, severity: warning, peer: a }
             exp_annotations:
               summary: The link to a is down.
+              description: The console shows which links are down. Remove no replica that will return.
               runbook: docs/runbooks.md#a-lost-region
 
   - name: frequent refusals fire by code, and rare ones, a burst or client errors do not
@@ -217,6 +225,7 @@ tests:
           - exp_labels: { instance: bad, severity: critical, code: no_peer, outcome: refused }
             exp_annotations:
               summary: Error no_peer ends 5% of the requests.
+              description: Look up the code in docs/api.md#errors.
 
   - name: at a short scrape interval, intermittent refusals fire, and a burst does not
     interval: 15s
@@ -231,6 +240,7 @@ tests:
           - exp_labels: { instance: bad, severity: critical, code: no_peer, outcome: refused }
             exp_annotations:
               summary: Error no_peer ends 5% of the requests.
+              description: Look up the code in docs/api.md#errors.
 
   - name: slow searches fire, and slow scans or fast gets do not
     interval: 1m
@@ -251,6 +261,7 @@ tests:
           - exp_labels: { instance: bad, severity: warning, operation: search }
             exp_annotations:
               summary: The 99th percentile of search latency exceeds 500 ms.
+              description: Run `recallstore top`, and check the CPU, the disk latency and the index backlog.
 
   - name: a small stuck backlog fires, and a large one that is in flight does not
     interval: 1m
@@ -271,12 +282,14 @@ tests:
           - exp_labels: { instance: bad, severity: warning }
             exp_annotations:
               summary: The replica lacks 7 entries, more than it applies in a minute.
+              description: Check its disk, its index backlog and its links.
       - alertname: RecallstoreEntriesInOneRegion
         eval_time: 2m
         exp_alerts:
           - exp_labels: { instance: bad, severity: critical }
             exp_annotations:
               summary: Losing this region would lose up to 3 entries.
+              description: Restore a link to another region, and wipe no disk in this one.
               runbook: docs/runbooks.md#a-lost-region
 
   - name: a cut-off region that takes writes fires within 3 minutes
@@ -291,6 +304,7 @@ tests:
           - exp_labels: { instance: bad, severity: critical }
             exp_annotations:
               summary: Losing this region would lose up to 12k entries.
+              description: Restore a link to another region, and wipe no disk in this one.
               runbook: docs/runbooks.md#a-lost-region
 
   - name: a clock that stays behind or ahead fires, and a corrected or slightly wrong one does not
@@ -306,12 +320,14 @@ tests:
           - exp_labels: { instance: bad, severity: warning }
             exp_annotations:
               summary: The host's clock is 2s from the cluster's median.
+              description: Repair the time synchronization of the host.
       - alertname: RecallstoreClockOffset
         eval_time: 7m
         exp_alerts:
           - exp_labels: { instance: bad, severity: warning }
             exp_annotations:
               summary: The host's clock is 1d 0h 0m 0s from the cluster's median.
+              description: Repair the time synchronization of the host.
 
   - name: new or unrepaired damage fires, and old or repaired damage does not
     interval: 1m
@@ -328,6 +344,7 @@ tests:
           - exp_labels: { instance: bad, severity: warning }
             exp_annotations:
               summary: Stored data failed its checksum in the last hour. Check the disk.
+              description: The repair is automatic. Replace the disk if this recurs.
               runbook: docs/runbooks.md#a-dead-disk
       - alertname: RecallstoreDamageNotRepaired
         eval_time: 12m
@@ -335,6 +352,7 @@ tests:
           - exp_labels: { instance: bad, severity: critical }
             exp_annotations:
               summary: Damaged data has waited for repair for 10 minutes.
+              description: Check the free space, and start any unreachable member, which may have the only intact copy.
               runbook: docs/runbooks.md#a-dead-disk
 
   - name: lost entries fire until they are accepted
@@ -363,6 +381,7 @@ tests:
           - exp_labels: { instance: bad, severity: warning }
             exp_annotations:
               summary: Stored data failed its checksum in the last hour. Check the disk.
+              description: The repair is automatic. Replace the disk if this recurs.
               runbook: docs/runbooks.md#a-dead-disk
 
   - name: a stalled rebuild fires, and a slow one does not
@@ -392,3 +411,4 @@ tests:
           - exp_labels: { instance: bad, severity: critical }
             exp_annotations:
               summary: The replicas differ. `recallstore audit --cluster --latest` names the assistants.
+              description: Follow docs/monitoring.md#cluster-audit.

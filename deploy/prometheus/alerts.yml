@@ -37,12 +37,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: One more failure leaves no peer for second copies, and writes are then refused.
+          description: Bring back a second peer, and restart nothing meanwhile.
 
       - alert: RecallstoreCertificateExpiring
         expr: recallstore_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: { severity: warning }
         annotations:
           summary: A certificate expires within 21 days. Peers and clients then cannot connect.
+          description: Replace the certificate files. The replica loads them without a restart.
 
       # Compaction and merges make the value oscillate, so the prediction needs a long range.
       - alert: RecallstoreIdsFillingMemory
@@ -56,9 +58,10 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The stored ids and tombstones will soon fill their share of the RAM. New ids can then be refused.
+          description: Raise the memory limit of the replica.
           runbook: docs/sizing.md#ram
 
-            # A checkpoint waits for the periodic erasure, so its age can approach one retention.
+      # A checkpoint waits for the periodic erasure, so its age can approach one retention.
       - alert: RecallstoreCheckpointsStalled
         expr: recallstore_clean_time_age_seconds > 1.5 * recallstore_tombstone_retention_seconds
         for: 1h
@@ -73,6 +76,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A memory expired {{ $value | humanizeDuration }} ago, and is hidden but not deleted.
+          description: Start or remove the unreachable member, or correct the slow clock.
           runbook: docs/guarantees.md#expiry
 
       - alert: RecallstoreMemoryAboveBudget
@@ -85,6 +89,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Resident memory is {{ $value | humanize1024 }}B, far above memory_budget_mb.
+          description: Lower memory_budget_mb, or add RAM.
 
   - name: recallstore-service
     rules:
@@ -94,6 +99,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The replica does not answer scrapes.
+          description: Read its log and start it again. Replace the disk only if that has failed.
           runbook: docs/runbooks.md#a-dead-disk
 
       - alert: RecallstoreReplicaNotReady
@@ -102,6 +108,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The replica has been catching up for 5 minutes, and serves no requests.
+          description: Read refusal_cause in its status, and check its links.
 
       # Clients avoid a replica that catches up, and RecallstoreReplicaNotReady covers it.
       # A longer window would page for a few seconds of failures. Where a minute has only one
@@ -121,6 +128,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Error {{ $labels.code }} ends {{ $value | humanizePercentage }} of the requests.
+          description: Look up the code in docs/api.md#errors.
 
       - alert: RecallstoreRequestsSlow
         expr: |
@@ -131,6 +139,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The 99th percentile of {{ $labels.operation }} latency exceeds 500 ms.
+          description: Run `recallstore top`, and check the CPU, the disk latency and the index backlog.
 
   # Backlogs are compared with the recent growth of the log, so no threshold depends on the traffic.
   - name: recallstore-replication
@@ -141,6 +150,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The link to {{ $labels.peer }} is down.
+          description: The console shows which links are down. Remove no replica that will return.
           runbook: docs/runbooks.md#a-lost-region
 
       - alert: RecallstoreReplicationLagging
@@ -149,6 +159,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The replica lacks {{ $value | humanize }} entries, more than it applies in a minute.
+          description: Check its disk, its index backlog and its links.
 
       - alert: RecallstoreEntriesInOneRegion
         expr: recallstore_single_region_entries > clamp_min(delta(recallstore_applied_entries[4m]) / 4, 0)
@@ -156,6 +167,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Losing this region would lose up to {{ $value | humanize }} entries.
+          description: Restore a link to another region, and wipe no disk in this one.
           runbook: docs/runbooks.md#a-lost-region
 
       - alert: RecallstoreClockOffset
@@ -164,6 +176,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The host's clock is {{ $value | humanizeDuration }} from the cluster's median.
+          description: Repair the time synchronization of the host.
 
   - name: recallstore-integrity
     rules:
@@ -175,6 +188,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Stored data failed its checksum in the last hour. Check the disk.
+          description: The repair is automatic. Replace the disk if this recurs.
           runbook: docs/runbooks.md#a-dead-disk
 
       - alert: RecallstoreEntriesLost
@@ -190,6 +204,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Damaged data has waited for repair for 10 minutes.
+          description: Check the free space, and start any unreachable member, which may have the only intact copy.
           runbook: docs/runbooks.md#a-dead-disk
 
       - alert: RecallstoreRebuildStalled
@@ -205,3 +220,4 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The replicas differ. `recallstore audit --cluster --latest` names the assistants.
+          description: Follow docs/monitoring.md#cluster-audit.

@@ -26,9 +26,10 @@ async def test_metrics_pass_promtool_and_match_the_alerts_and_the_manual(cluster
     rules = (ROOT / "deploy/prometheus/alerts.yml").read_text()
     used_names = set(re.findall(r"\b(?:recallstore|process)_\w+", rules))
     assert used_names - set(re.findall(r"^\w+", metrics, re.MULTILINE)) == set()
+    names = set(re.findall(r"^# TYPE (\w+)", metrics, re.MULTILINE))
+    assert set(re.findall(r"^# HELP (\w+) \w", metrics, re.MULTILINE)) == names
     manual = (ROOT / "docs/monitoring.md").read_text()
-    names = re.findall(r"# TYPE (?:recallstore_)?(\w+)", metrics)
-    assert [name for name in names if f"`{name}" not in manual] == []
+    assert set(re.findall(r"`(recallstore_\w+)`", manual)) - names == set()
 
 
 def test_every_alert_is_tested_and_documented():
@@ -37,7 +38,10 @@ def test_every_alert_is_tested_and_documented():
 
     expected = find_alert_names("deploy/prometheus/alerts.yml")
     assert find_alert_names("deploy/prometheus/alerts.test.yml") == expected
-    assert find_alert_names("docs/monitoring.md") == expected
+    rules = (ROOT / "deploy/prometheus/alerts.yml").read_text().split("- alert: ")[1:]
+    assert [rule for rule in rules if not re.search("description: |runbook: ", rule)] == []
+    critical_names = {rule.split()[0] for rule in rules if "severity: critical" in rule}
+    assert find_alert_names("docs/monitoring.md") == critical_names
 
 
 def test_every_linked_runbook_exists():

@@ -15,6 +15,7 @@ use crate::shard_selection::{ShardArguments, ShardClient, query_shards};
 #[derive(clap::Subcommand)]
 pub enum LossesCommand {
     /// List each shard's first 1,000 losses that are not accepted
+    #[command(after_long_help = crate::operator_help::LOSSES_LIST)]
     List(ListLossesArguments),
     /// Stop reporting losses in the status, the audit and the metrics. It changes no memory
     Accept(AcceptArguments),

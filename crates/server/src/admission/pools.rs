@@ -1,5 +1,5 @@
 //! Everything for which requests compete, with its capacity and the share of one tenant.
-//! docs/security.md has the same table.
+//! A request that exceeds its share waits, and gets `overloaded` after the `timeout` of its pool.
 
 use std::time::Duration;
 

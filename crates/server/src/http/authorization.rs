@@ -1,4 +1,4 @@
-//! Decides which routes and assistants a key may use. docs/security.md has the same table.
+//! Decides which routes and assistants a key may use. docs/security.md describes the roles.
 
 use recallstore_model::{ErrorCode, KeyId, KeyScope, Role, StoreError};
 use recallstore_replica::Scope;
