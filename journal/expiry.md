@@ -49,5 +49,9 @@ The general black-box history does not model expiry. A separate check extends le
 
 ## Measurements
 
-[The manual](../docs/search.md#cost) has the cost of expiring memories. The main job without expiry ran on three replicas at 2,000 operations a second, before and after this feature, side by side and twice.
+One run of `python -m tools.search.measure_expiry` had three replicas and 64 dimensions, on a busy 32-core machine. With a million memories that expire later, reads took as long as without an expiry, and an idle replica took no more CPU time.
+Ten expired ones among them were deleted in 1.2 s. A million were deleted in 23 s, with 10 µs of CPU time for each on each replica.
+While half of an assistant's million awaited their deletes, a vector search took 20 ms instead of 13, and a count 2.7 ms instead of 0.5.
+
+The main job without expiry ran on three replicas at 2,000 operations a second, before and after this feature, side by side and twice.
 It took 272 and 245 µs of CPU time for each operation before, and 263 and 214 µs after. The machine was overloaded, so this excludes only a large cost.

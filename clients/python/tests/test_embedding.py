@@ -10,6 +10,7 @@ from mcp import Client as McpClient
 from mcp import StdioServerParameters
 
 from clients.python.tests.embedding_endpoint import embed_texts, start_endpoint
+from examples.change_model import convert_assistant, search_memories
 from recallstore import Add, AsyncClient, Client, Delete, Put, RefusedError, Update
 from tools.harness.local_cluster import BINARY, DIMENSION
 from tools.harness.ports import find_free_ports
@@ -168,25 +169,23 @@ async def test_async_client_takes_both_kinds_of_function(cluster, assistant, is_
 def test_the_documented_model_change_misses_no_memory(cluster, monkeypatch, assistant):
     monkeypatch.setenv("RECALLSTORE_DIR", str(cluster.directory))
     text = (Path(__file__).parents[3] / "docs/embeddings.md").read_text()
-    names = {
-        "embed": embed_texts,
-        "embed_with_new_model": lambda texts: [each[::-1] for each in embed_texts(texts)],
-    }
+    names = {"embed": embed_texts}
     exec("\n".join(re.findall(r"```python\n(.*?)```", text, re.DOTALL)), names)
-    old, new = names["old"], names["new"]
+    old = names["client"]
+    new = Client(embed=lambda texts: [each[::-1] for each in embed_texts(texts)])
     old.write_batch(assistant, [Put(f"film-{index:04}", "film") for index in range(1000)])
     old.write_batch(assistant, [Put("a", "peanuts"), Put("z", "peanuts")])
     new._session.token.merge_response((), old.token.encode())
     write_batch, found_ids = new.write_batch, []
 
     def search_and_write(*arguments):
-        found_ids.append({hit.id for hit in names["search_memories"](assistant, "food", k=3)})
+        found_ids.append({hit.id for hit in search_memories(old, new, assistant, "food", k=3)})
         if len(found_ids) == 1:
             old.update_memory(assistant, "film-0000", text="tea")
         return write_batch(*arguments)
 
     new.write_batch = search_and_write
-    names["convert_assistant"](assistant)
+    convert_assistant(new, assistant)
     assert len(found_ids) == 3
     assert all(ids >= {"a", "z"} for ids in found_ids)
     assert new.count_memories(assistant, filter={"model": "new"}) == 1002

@@ -24,7 +24,15 @@ const SHARED_TRANSPORT = Symbol("transport");
 type InternalOptions = types.ClientOptions & { [SHARED_TRANSPORT]?: Transport };
 type Page<Name extends string, Item> = Record<Name, Item[]> & { nextCursor: string | null };
 
-/** A session: each call sees every write that returned before it started, on any replica. */
+/**
+ * A session: each call sees every write that returned before it started, on any replica.
+ *
+ * A call goes to the first URL that has not failed. If that replica fails or is silent for
+ * `attemptTimeoutMs`, this call and later ones move to the next URL until its `/readyz` succeeds,
+ * which is checked every 5 s. Once all URLs have failed, the call backs off for 20 ms to 1 s.
+ *
+ * Node 18.20 needs `--experimental-global-webcrypto`.
+ */
 export class Client {
   readonly #transport: Transport;
   readonly #token: SessionToken;

@@ -1,4 +1,4 @@
-/** The arguments and results of `Client`. The page "HTTP API" of the manual describes the fields. */
+/** The arguments and results of `Client`. The OpenAPI document describes the fields. */
 
 type Optional<T> = { [Key in keyof T]?: T[Key] | undefined };
 
@@ -31,7 +31,10 @@ export type ClientOptions = Optional<{
   durability: Durability;
   /** The time for one call or page with all of its attempts. The default is 10,000. */
   timeoutMs: number;
-  /** It doubles after each attempt of a call that exceeds it. The default is `timeoutMs / 4`. */
+  /**
+   * The time after which a call leaves a silent replica. It doubles each time within a call, and is
+   * at least 5 s for a write with an ETag. The default is `timeoutMs / 4`.
+   */
   attemptTimeoutMs: number;
   /** The number of calls in flight. Others first wait for up to `timeoutMs`. The default is 32. */
   maxConcurrency: number;
@@ -45,6 +48,7 @@ export type CallOptions = Optional<{ signal: AbortSignal }>;
 export type WriteOptions = CallOptions &
   Optional<{ idempotencyKey: string; durability: Durability }>;
 export type FilterOptions = CallOptions & Optional<{ filter: JsonInput }>;
+/** The default `pageSize` is 500. */
 export type PageOptions = CallOptions & Optional<{ pageSize: number }>;
 export type GetOptions = CallOptions & Optional<{ includeEmbedding: boolean }>;
 export type DeleteMatchingOptions = WriteOptions & Optional<{ dryRun: boolean }>;

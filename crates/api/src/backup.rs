@@ -20,6 +20,8 @@ pub struct OpenBackupRequest {
     pub allow_corrupt: bool,
 }
 
+/// A pinned log. A replica has at most 8, and releases one after 120 s without a read. After an
+/// erasure of its content, a read gets 404.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct OpenBackupResponse {
     pub id: u32,

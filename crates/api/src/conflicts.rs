@@ -9,6 +9,7 @@ use crate::serde_adapters::text;
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ConflictsResponse {
+    /// A page can exceed `limit` by the conflicts of one memory.
     pub conflicts: Vec<Conflict>,
     /// Null on the last page. An earlier page can be empty.
     pub next_cursor: Option<String>,
@@ -16,17 +17,22 @@ pub struct ConflictsResponse {
     pub read: ReadFields,
 }
 
-/// A write that lost, wholly or in one field, to a concurrent write.
+/// A write that lost, wholly or in one field, to a concurrent write. A write that lost different
+/// fields to different writes has one conflict for each winner.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Conflict {
     pub assistant: String,
     pub id: String,
     pub lost: ConflictEntry,
     pub winner: ConflictEntry,
+    /// The lost fields. A write of `text` also writes `embedding`, and a put, add or delete writes
+    /// all fields. `expires_at` is listed only if one of the two entries has an expiry.
     #[serde(default)]
     #[schema(required)]
     pub fields: Vec<ConflictField>,
-    /// The lost top-level keys, unless `fields` has `metadata`. Null for a name that is not shown.
+    /// The lost top-level keys, unless `fields` has `metadata`. Only the hash of a removed key is
+    /// stored, so its name is null unless the live memory has it or, for an admin key, a stored
+    /// version has it.
     #[serde(default)]
     #[schema(required)]
     pub metadata_keys: Vec<Option<String>>,

@@ -7,6 +7,8 @@ use utoipa::ToSchema;
 use crate::ReadFields;
 use crate::serde_adapters::{deserialize_optional_integer, optional_text, text};
 
+/// The body of `POST /v1/keys`. A repeat by the same caller, with the same body and
+/// `Idempotency-Key`, returns the same key on any replica.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateKeyRequest {

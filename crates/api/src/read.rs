@@ -39,6 +39,7 @@ pub struct SearchRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Filter>)]
     pub filter: Option<Box<RawValue>>,
+    /// Omits the results with a lower `score`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_score: Option<f64>,
     #[serde(skip_serializing_if = "is_false")]
@@ -65,6 +66,7 @@ pub struct ListRequest {
     pub limit: Option<usize>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cursor: Option<String>,
+    /// `id` (the default), or `newest` by `updated_at`. A cursor is valid only for its order.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub order: Option<ListOrder>,
     #[serde(skip_serializing_if = "is_false")]
@@ -166,6 +168,7 @@ impl<'de> Deserialize<'de> for GetResponse<'_> {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SearchResponse<'a> {
+    /// Best first. Ties are ordered by assistant, and then by id.
     pub results: Vec<Memory<'a>>,
     /// Memories whose embedding is of the other kind than the query's. A search without `keywords`
     /// omits them, and a hybrid search gives them a `vector_score` of 0.
@@ -213,18 +216,22 @@ pub struct TraceResponse<'a> {
     /// Present if the memory has expired, and is not deleted yet.
     #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
     pub expired_at: Option<DateTime>,
-    /// The other entries, greatest version first.
+    /// The other entries, greatest version first. Only an admin key sees their text and metadata.
+    /// Compaction first removes those fields from a dead entry, and later the entry.
     pub history: Vec<LogEntry<'a>>,
+    /// Whether the history exceeds 1,000 entries or 32 MiB.
     #[serde(default, skip_serializing_if = "is_false")]
     pub history_truncated: bool,
     #[serde(default)]
     #[schema(required)]
     pub conflicts: Vec<crate::Conflict>,
+    /// The replicas that are known to hold `current`.
     pub held_by: Vec<ReplicaName>,
     #[serde(flatten)]
     pub read: ReadFields,
 }
 
+/// A page of one origin's log, without the entries of API keys.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct LogResponse<'a> {
     pub entries: Vec<LogEntry<'a>>,

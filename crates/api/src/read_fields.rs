@@ -72,13 +72,16 @@ impl<'de> Visitor<'de> for WatermarkVisitor {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReadFields {
     pub replica: ReplicaName,
+    /// The session's next `Recall-Token`.
     pub token: String,
     /// The answer omits the memories that had expired at this time. If several shards answered, it
     /// is the earliest of `shard_read_at`.
     #[serde(default, with = "text")]
     #[schema(required)]
     pub read_at: DateTime,
-    /// It is empty if several shards answered.
+    /// The answer reflects exactly these entries. Finished origins on which all reachable members
+    /// agree are omitted, unless the query has `full_watermark`. It is empty if several shards
+    /// answered.
     pub watermark: Watermark,
     /// The watermark of each shard, if several answered.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -86,6 +89,8 @@ pub struct ReadFields {
     /// The `read_at` of each shard, if several answered.
     #[serde(default, with = "text_values", skip_serializing_if = "BTreeMap::is_empty")]
     pub shard_read_at: BTreeMap<ShardId, DateTime>,
+    /// The members that are disconnected, or whose backlog is still arriving. The answer can lack
+    /// the writes that only they hold.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unreached_replicas: Vec<ReplicaName>,
 }

@@ -217,6 +217,9 @@ fn describe_filter() -> Value {
         "description": format!(
             "Conditions on `metadata`, by dotted path, and on `$id`, `$text`, `$created_at` and \
              `$updated_at`. The last two take an RFC 3339 timestamp or a UTC period, YYYY[-MM[-DD]]. \
+             A period equals each instant in it but is ordered before them, so `$gt` includes it and `$lte` excludes it. \
+             `$id` is compared by bytes. `a.b` names the key `b` of the object `a` and also the key \
+             `a.b`, and a path does not enter arrays. \
              At most {MAX_FILTER_CONVERSIONS} metadata conditions have `$icontains`, or an array or object as a value. \
              At most {MAX_FILTER_BYTES} bytes, {MAX_FILTER_CONDITIONS} conditions, \
              {MAX_FILTER_VALUES} listed values and {MAX_FILTER_DEPTH} levels."
@@ -232,7 +235,10 @@ fn describe_condition() -> Value {
     let ordered = json!({"type": ["number", "string", "boolean"]});
     let values = json!({"type": "array", "items": {}});
     json!({
-        "description": "An object of operators, or a value that the field must equal.",
+        "description": "An object of operators, or a value that the field must equal. Numbers are \
+            compared by value, and integers exactly. Two RFC 3339 timestamps are ordered as instants, \
+            and other strings by bytes. `$icontains` applies NFC and full case folding, so `STRASSE` \
+            finds `Straße`, but `cafe` does not find `café`.",
         "anyOf": [
             {"type": "object", "additionalProperties": false, "properties": {
                 "$eq": {}, "$ne": {}, "$in": values, "$nin": values,

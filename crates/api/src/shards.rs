@@ -37,7 +37,8 @@ pub struct ShardMember {
     pub url: String,
 }
 
-/// The body of `POST /v1/shards/{shard_id}/split`.
+/// The body of `POST /v1/shards/{shard_id}/split`. It gets 412 if a member is not ready, a child
+/// would be too small, or the plan in force has another `boundary` or other `upper_members`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SplitRequest {

@@ -13,6 +13,7 @@ pub struct StatusResponse {
     pub region: String,
     #[serde(default)]
     pub shard_id: ShardId,
+    /// It is `complete` unless a split is in progress.
     #[serde(default)]
     pub shard_phase: ShardPhase,
     /// The release that the replica runs.
@@ -22,17 +23,23 @@ pub struct StatusResponse {
     /// if it serves them all. It is a sentence for operators, and its wording can change.
     #[serde(default)]
     pub refusal_cause: Option<String>,
+    /// It changes at every start.
     #[serde(with = "text")]
     pub origin: Origin,
     pub dimension: usize,
+    /// The last synced sequence of each origin.
     pub durable: Watermark,
+    /// The last sequence of each origin that reads can see.
     pub watermark: Watermark,
+    /// The last sequence of each origin that is flushed to index files.
     pub index_checkpoint: Watermark,
+    /// Whether two other replicas hold all that this one holds.
     pub safe_to_wipe: bool,
     /// When the first of this replica's certificates, or the CA that issued it, expires.
     #[serde(with = "text")]
     pub certificate_expires_at: DateTime,
-    /// Entries that peers hold and this replica lacks.
+    /// Entries that peers hold and this replica lacks. It is at least 1 until a new disk has caught
+    /// up with all members.
     pub lag: u64,
     /// Entries of which no member has an intact copy, and whose loss no operator has accepted.
     #[serde(default)]
@@ -44,7 +51,10 @@ pub struct StatusResponse {
     #[serde(default)]
     pub clock_behind: bool,
     pub peers: Vec<PeerStatus>,
+    /// Null unless the index is being rebuilt.
     pub rebuild: Option<Progress>,
+    /// Null unless a requested or periodic erasure is running. A restart discards the request, so
+    /// null confirms its end only if `origin` is unchanged.
     pub compaction: Option<Progress>,
     /// Whether the last requested compaction has left expired memories that could not be deleted.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -118,6 +128,7 @@ pub struct AuditResponse {
     pub ok: bool,
     /// The number of live memories.
     pub row_count: u64,
+    /// It is equal on replicas with equal watermarks.
     pub digest: String,
     pub watermark: Watermark,
     pub violations: Vec<String>,

@@ -10,13 +10,17 @@ use crate::schema::Metadata;
 use crate::serde_adapters::{deserialize_bounded, deserialize_present, optional_text};
 use crate::{AssistantSelection, Embedding, MemoryBody, ReadFields};
 
-/// The body of `POST A/import`.
+/// The body of `POST A/import`. It creates the memories whose ids have no version and no tombstone.
+/// Such a write loses to every other write of its id, and to any erase of its assistant, even an
+/// earlier one. So the request ignores `Idempotency-Key`, and is safe to repeat within the
+/// tombstone retention.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ImportRequest {
     #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_BATCH_OPERATIONS>")]
     pub memories: Vec<ImportedMemory>,
-    /// Writes every memory as a put, which also replaces later writes and undoes deletes.
+    /// Writes every memory as a put, which also replaces later writes and undoes deletes. The
+    /// request is then retried like a batch, with an `Idempotency-Key`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub overwrite: bool,
 }
@@ -37,6 +41,7 @@ pub struct ImportedMemory {
     pub embedding: Option<Option<Embedding>>,
     #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
     pub created_at: Option<DateTime>,
+    /// The default is `created_at`.
     #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
     pub updated_at: Option<DateTime>,
     #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
@@ -61,7 +66,10 @@ pub struct ImportResponse {
     pub token: String,
 }
 
-/// The body of `POST /v1/export`. It needs either `assistants` or `assistant_prefix`.
+/// The body of `POST /v1/export`. It needs either `assistants` or `assistant_prefix`. The response
+/// has whole assistants from one snapshot. Its first line has `memory_count`, `next_cursor`,
+/// `token` and `watermark`. Each further line is a memory with `client_embedding`, ordered by
+/// assistant and id.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ExportRequest {

@@ -27,8 +27,10 @@ pub struct MemoryBody {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Embedding>)]
     pub embedding: Option<Option<Embedding>>,
+    /// For migrations; it never affects conflicts or erases. The default is the time of the write.
     #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
     pub created_at: Option<DateTime>,
+    /// For migrations, like `created_at`.
     #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
     pub updated_at: Option<DateTime>,
     /// From this time on, reads omit the memory. Without it, the memory does not expire.
@@ -45,7 +47,8 @@ pub struct MemoryPatch {
     #[serde(deserialize_with = "deserialize_present", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Metadata>)]
     pub metadata: Option<Box<RawValue>>,
-    /// Sets these top-level keys of `metadata`, and removes those that are null.
+    /// Sets these top-level keys of `metadata`, and removes those that are null. Unlike a JSON
+    /// Merge Patch, it stores a nested object whole, with its nulls.
     #[serde(default, deserialize_with = "deserialize_present")]
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Metadata>)]
@@ -115,13 +118,15 @@ pub struct BatchOperation {
     pub expires_at: Option<Option<DateTime>>,
 }
 
-/// The body of `POST A/delete`.
+/// The body of `POST A/delete`. The replica first waits for up to 2 s for the writes that the other
+/// members hold, and skips a match that changes before the commit.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DeleteMatchingRequest {
     #[schema(value_type = Filter)]
     pub filter: Box<RawValue>,
-    /// Deletes nothing, and returns the number of all matches as `deleted_count`.
+    /// Deletes nothing, and returns the number of all matches as `deleted_count`. The request's
+    /// `Idempotency-Key` is ignored.
     #[serde(default, skip_serializing_if = "is_false")]
     pub dry_run: bool,
 }
@@ -153,6 +158,7 @@ pub struct Receipt<'a> {
     #[serde(default, skip_serializing_if = "is_false")]
     pub clock_behind: bool,
     pub token: Cow<'a, str>,
+    /// Whether an earlier attempt made the write.
     #[serde(default, skip_serializing_if = "is_false")]
     pub replayed: bool,
     /// Whether the write arrived after a later one, and so had no effect, wholly or in one field.
@@ -171,6 +177,7 @@ pub struct BatchResponse<'a> {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct DeleteMatchingResponse {
     pub deleted_count: usize,
+    /// Whether more than 10,000 memories matched, or a match changed and was skipped.
     pub has_more: bool,
     /// Whether the request had `dry_run`, so that nothing was deleted.
     #[serde(default, skip_serializing_if = "is_false")]

@@ -20,6 +20,36 @@ use crate::{ClientOptions, Error};
 const MAX_DURATION: Duration = Duration::from_hours(24);
 
 /// A handle to a cluster. Clones are cheap and share the connection pool.
+///
+/// # Failover
+///
+/// A request costs several times as much on a replica that has not cached its assistant. So the
+/// client keeps each assistant on one replica, and moves it only after a failure or a long silence.
+///
+/// - If a replica answers nothing for [`ClientOptions::hedge_delay`] plus 1.5 times its mean
+///   latency, each waiting request is *hedged*: it is also sent to the next replica. A single late
+///   request waits 5 times as long, and a large or wide one 50 times.
+/// - After about 350 ms of silence, a failed connection, or most 503 and 504 responses, the replica
+///   is *avoided* until it answers a probe. Reads and writes avoid it separately.
+/// - After `behind_token`, `repairing`, `overloaded`, `index_backlog` or a forwarded refusal, the
+///   request moves without avoiding the replica. `overloaded` also limits the attempts in flight to
+///   it.
+/// - After `rate_limited`, or once all replicas have failed, the request backs off for 20 ms to 1
+///   s.
+///
+/// Hedges and retries under overload have budgets, which [`ClientOptions`] sets. A write whose
+/// outcome is unknown needs no budget.
+///
+/// # Retries
+///
+/// All attempts of a write have one timestamped key, whose time comes from the replicas and never
+/// from the wall clock. After `invalid_timestamp`, the client replaces that time only if it chose
+/// the time itself and no attempt may have been committed.
+///
+/// Before any session updates an id, the client repeats an earlier put of that id whose outcome is
+/// unknown. If that put shares a batch with a delete, or a delete by filter has followed it, the
+/// update gets [`Error::InvalidArgument`] until the caller repeats the write. The client remembers
+/// such writes for an hour, up to 64 MiB.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) cluster: Arc<Cluster>,

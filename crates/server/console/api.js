@@ -1,4 +1,4 @@
-// Requests to the replica that served the page, and the fields of docs/api.md that the console uses.
+// Requests to the replica that served the page, and the response fields that the console uses.
 
 /** @typedef {{done_bytes: number, total_bytes: number}} Progress */
 /** @typedef {"ready" | "catching_up" | "isolated" | "unreachable"} State */

@@ -138,7 +138,20 @@ def wrap_async_listing(
 
 
 class Client(BaseClient[BlockingTransport]):
-    """A session that sees its own writes on every replica. Threads may share it."""
+    """A session that sees its own writes on every replica. Threads may share it.
+
+    Every write also takes `idempotency_key` and `durability`. In metadata and filters, NumPy values
+    become numbers and lists, and a `datetime` with a time zone becomes an RFC 3339 string.
+
+    A call is also sent to the next replica if its own is silent for about 20 ms. After about 350 ms
+    or a failure, that replica's assistants move until it answers again. The logger `recallstore`
+    reports each failed attempt at level `DEBUG`.
+
+    Before any session of this client updates an id, the client repeats an earlier put of that id
+    whose outcome is unknown. If that put shares a batch with a delete, or a delete by filter has
+    followed it, the update raises `UnavailableError` until the caller repeats the write. The client
+    remembers such writes for an hour, up to 64 MiB.
+    """
 
     _transport_type = BlockingTransport
 

@@ -1,4 +1,4 @@
-"""The response bodies. docs/api.md describes their fields."""
+"""The response bodies. The OpenAPI document describes their fields."""
 
 import contextlib
 import functools

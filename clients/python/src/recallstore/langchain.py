@@ -45,6 +45,10 @@ class RecallVectorStore(VectorStore):
 
     Searches take a `filter` of the HTTP API and a `score_threshold`. Scores are cosines. With
     `hybrid`, a search by text also ranks by its words, and `vector_weight` is the cosine's share.
+
+    A relevance score is the score limited to the range from 0 to 1. A search raises
+    `embedding_mismatch` if a match of its filter has the built-in embedding, as after an import
+    without embeddings. Add that document again through the store.
     """
 
     aadd_texts = _CancellableMethod(VectorStore.aadd_texts)

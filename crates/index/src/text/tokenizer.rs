@@ -1,5 +1,10 @@
 //! Splits a text into the terms that a keyword search compares.
 //!
+//! Case, accents and width are folded, English words are stemmed, and English stop words are
+//! dropped. In Chinese, Japanese, Korean, Thai, Lao, Khmer and Burmese, each pair of adjacent
+//! characters is a term, and so is each Han or Hangul character. An emoji is a term whatever its
+//! skin tone, and a joined emoji has the terms of its parts.
+//!
 //! Index runs store the output. Any change to it, also by a new version of a library or of the
 //! standard library's Unicode tables, therefore needs a new `INDEX_FORMAT_VERSION`.
 

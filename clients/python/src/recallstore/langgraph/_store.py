@@ -63,6 +63,21 @@ class RecallStore(BaseStore):
     `index` configures search by meaning, as it does for LangGraph's own stores. With `hybrid`,
     a query also ranks the items by the words of their values, or without `index` only by those.
     `ttl` sets `default_ttl` and `refresh_on_read`. The replicas delete expired items themselves.
+    A refresh grants 5% more than the TTL, so that most reads need no write. If that write fails, as
+    with a read key, the read still succeeds.
+
+    Keywords match the JSON of the whole value, in which a word directly after a line break or tab
+    is not found. Of concurrent puts, one wins whole. A value may have the types of JSON, tuples,
+    and `datetime` with a time zone. `offset + limit` is at most 10,000 with a query.
+
+    The results differ from those of `InMemoryStore` in these cases:
+
+    - Items without a score are ordered by their latest update, and `offset` applies to them too.
+    - A namespace without items is not listed.
+    - Replacing an item keeps its `created_at`, and replaces all of its vectors.
+    - A range filter on a field that is not a number does not match, instead of raising.
+    - An embedding that is all zero is omitted, and a `dims` that differs from the model's raises.
+    - A filter supports an object inside an array only under `$eq` or `$ne`.
     """
 
     supports_ttl = True

@@ -75,6 +75,10 @@ def copy_memories(source: Memory, target: Memory) -> int:
     """Copies the memories and entities of `source` to `target`, and returns the memory count.
 
     Stop the writers of both first: a repeated copy overwrites what was changed in `target`.
+
+    Afterwards, `get_all` has the order of Qdrant or Chroma, and from pgvector that of the ids. A
+    search has the scores of an exact cosine search, whereas Chroma scores by distance. An entity
+    keeps its first 1,400 links.
     """
     provider = source.config.vector_store.provider
     if provider not in PAGE_READERS:

@@ -83,6 +83,20 @@ class UserErasure:
 
 
 class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
+    """Keeps each user's memories in one assistant, whose name starts with `mem0/COLLECTION/`.
+
+    A memory without `user_id` belongs to its agent, or else to its run. A search with only
+    `agent_id` or `run_id` reads the assistants that have had it, or from 100 of those the whole
+    collection. `RecallMem0Config` describes the options.
+
+    In a filter, `"*"` requires the key to exist, and `ne` and `nin` match a missing key. An update
+    writes only the text and the metadata keys that its caller sets, so concurrent updates of
+    different fields all survive. Setting a key to `None` writes all keys.
+
+    `recallstore export` adds the locator of a memory that is written during the export. `POST
+    /v1/export` does not, so its callers must export the locators again at the end.
+    """
+
     def __init__(
         self,
         client: Client,

@@ -34,7 +34,7 @@ fn build_document(dimension: usize) -> Value {
         "info": {
             "title": "recallstore",
             "version": env!("CARGO_PKG_VERSION"),
-            "description": "A multi-leader replicated memory store for AI assistants.",
+            "description": include_str!("introduction.md"),
         },
         "paths": paths,
         "components": {

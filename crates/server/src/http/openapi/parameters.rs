@@ -125,9 +125,12 @@ fn describe_parameter(name: &str) -> (&'static str, Value) {
             "The first sequence.",
             json!({"type": "integer", "minimum": 0, "maximum": u64::MAX, "default": 1}),
         ),
-        "Recall-Token" => {
-            ("The session's last `token`. Several, separated by commas, are merged.", string)
-        }
+        "Recall-Token" => (
+            "The session's last `token`. Several, separated by commas, are merged. A read waits up \
+             to 500 ms for the session's writes, and then gets `behind_token`. A write that depends \
+             on the stored memory also waits for all that the session has read.",
+            string,
+        ),
         "Idempotency-Key" => (
             "Identifies the attempts of one write. With the form `recallstore-v2.TIME.NONCE`, where \
              TIME comes from `Recall-Time`, a late attempt never undoes a later write.",
@@ -151,7 +154,7 @@ fn describe_parameter(name: &str) -> (&'static str, Value) {
         ),
         "If-Match" => (
             "The `etag` of the version to update, or `*` for any version. A PATCH of more than \
-             `metadata_patch` needs an `etag`.",
+             `metadata_patch` and `expires_at` needs an `etag`. The quotes are optional.",
             string,
         ),
         _ => unreachable!("parameter {name} has no description"),
