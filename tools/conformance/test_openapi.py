@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import re
 import socket
 import sys
 from pathlib import Path
@@ -170,3 +171,20 @@ async def test_hooks_do_not_hide_a_wrong_document(cluster, tmp_path):
     assert "Schema-valid request rejected" in output
     assert "Schema-violating request accepted" in output
     assert "is a required property" in output
+
+
+async def test_manual_lists_every_route_and_error_code(cluster):
+    def remove_parameter_names(text):
+        return re.sub(r"\{\w+\}", "{}", text)
+
+    document = await fetch_document(cluster)
+    page = (Path(__file__).parents[2] / "docs/api.md").read_text()
+    page = remove_parameter_names(page.replace(" A/", " /v1/assistants/{assistant}/"))
+    routes = {
+        remove_parameter_names(f"{method.upper()} {template}")
+        for template, operations in document["paths"].items()
+        for method in operations
+    }
+    assert set(re.findall(r"`([A-Z]+ /[^`]*)`", page)) == routes - {"GET /ui/{}"}
+    codes = document["components"]["schemas"]["ErrorCode"]["enum"]
+    assert set(re.findall(r"^\| \d{3} \| `(\w+)` \|", page, re.MULTILINE)) == set(codes)

@@ -64,6 +64,10 @@ pub fn constrain_schemas(schemas: &mut Value, dimension: usize) {
         json!({"oneOf": null, "default": null, "$ref": build_reference("Metadata")["$ref"]});
     let mut metadata_patch = non_null_metadata.clone();
     metadata_patch["minProperties"] = 1.into();
+    metadata_patch["description"] =
+        "Sets these top-level keys of `metadata`, and removes those that \
+        are null. Unlike a JSON Merge Patch, it stores a nested object whole, with its nulls."
+            .into();
     let both_metadata_fields = json!({"required": ["metadata", "metadata_patch"]});
     let patch = json!({
         "AssistantSelection": {"oneOf": [{"type": "string", "enum": ["all"]}, names]},

@@ -47,8 +47,7 @@ pub struct MemoryPatch {
     #[serde(deserialize_with = "deserialize_present", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Metadata>)]
     pub metadata: Option<Box<RawValue>>,
-    /// Sets these top-level keys of `metadata`, and removes those that are null. Unlike a JSON
-    /// Merge Patch, it stores a nested object whole, with its nulls.
+    /// Sets these top-level keys of `metadata`, and removes those that are null.
     #[serde(default, deserialize_with = "deserialize_present")]
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Metadata>)]
