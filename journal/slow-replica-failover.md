@@ -67,5 +67,5 @@ The periods overlap, and hold ten such operations in all. Another 3,896 got `beh
 
 - Where the survivors of a lost region lack CPU, no routing helps: on sixty machines they failed 12%.
 - The conflict worker and compaction both start when a heal ends, and do not yield to clients as shipping does. On six busy machines that failed 3 to 5% for 25 s.
-- A client with a low rate takes any late answer for a silent replica. With 1,000 connections to each replica, 4.7% of the calls were hedged, which is nearly all that the budget earns. A smaller burst would therefore not help, and was not tried.
+- A client with a low rate takes any late answer for a silent replica. With 1,000 connections to each replica, 4.7% of the calls were hedged, which is nearly all that the budget earns. A smaller burst would therefore not help. [A stall now needs two late attempts.](small-clients.md)
 - The Python client has the new failover, but neither the free rounds nor the limit that starts from the peak. The TypeScript client has no such limit.

@@ -54,7 +54,7 @@ Those twelve machines then ran as two shards with 4 million memories, and 14 to 
 | Device reads per search | 0.9 | 0.7 | 1.8 |
 | Uncounted memory, MiB | 151 | 152 | 274 |
 
-Each small client has its own burst of 500 hedges, so together they hedge ten times as often. A hedge finds a cold cache, and a hedged write gives the conflict worker two versions to compare.
+The small clients hedge ten times as often, [though not because of their bursts](small-clients.md). A hedge finds a cold cache, and a hedged write gives the conflict worker two versions to compare.
 
 ## Ten shards
 

@@ -55,6 +55,9 @@ pub(crate) struct Health {
     mean_latency: Option<Duration>,
     /// The start of the first attempt after the last answer.
     silent_since: Option<Instant>,
+    /// The start of the second such attempt. One late answer may be that of an expensive request,
+    /// so the replica counts as stalled only once this attempt is late too (journal/small-clients.md).
+    second_attempt_at: Option<Instant>,
     avoidance: Option<Avoidance>,
 }
 
@@ -73,6 +76,7 @@ impl Health {
             avoidance_period: options.avoidance_period,
             mean_latency: None,
             silent_since: None,
+            second_attempt_at: None,
             avoidance: None,
         }
     }
@@ -92,7 +96,10 @@ impl Health {
         if self.update_avoidance(now).is_some() {
             return HedgeDecision::FailOver;
         }
-        let silent_at = self.silent_since.unwrap_or(now) + self.hedge_delay();
+        // Before the first answer, the hedge delay is long enough for one attempt to suffice.
+        let stalled_since =
+            if self.mean_latency.is_some() { self.second_attempt_at } else { self.silent_since };
+        let silent_at = stalled_since.unwrap_or(now) + self.hedge_delay();
         let slow_at = started_at + self.hedge_delay() * RESPONSIVE_DELAY_FACTOR;
         if now >= silent_at {
             HedgeDecision::Hedge(AttemptReason::SilentReplica)
@@ -110,7 +117,12 @@ impl Health {
 
     /// An attempt on an avoided replica counts as its probe, if one is due.
     pub fn record_attempt(&mut self, now: Instant) {
-        self.silent_since.get_or_insert(now);
+        let start = if self.silent_since.is_some() {
+            &mut self.second_attempt_at
+        } else {
+            &mut self.silent_since
+        };
+        start.get_or_insert(now);
         if let Some(avoidance) = self.avoidance.as_mut().filter(|each| now >= each.next_probe_at) {
             avoidance.probe_count = (avoidance.probe_count + 1).min(MAX_AVOIDANCE_DOUBLINGS);
             avoidance.next_probe_at = now + self.avoidance_period * (1 << avoidance.probe_count);
@@ -119,7 +131,7 @@ impl Health {
 
     /// Ends the silence and the avoidance.
     pub fn record_answer(&mut self) {
-        (self.silent_since, self.avoidance) = (None, None);
+        (self.silent_since, self.second_attempt_at, self.avoidance) = (None, None, None);
     }
 
     pub fn record_latency(&mut self, latency: Duration) {
@@ -179,6 +191,7 @@ mod tests {
     fn a_stall_causes_hedges_and_only_a_long_silence_causes_avoidance() {
         let (mut health, to_time) = create_health();
         health.record_attempt(to_time(0));
+        health.record_attempt(to_time(0));
         for (start_ms, now_ms, expected) in [
             (0, 20, HedgeDecision::WaitUntil(to_time(23))),
             (0, 23, HedgeDecision::Hedge(AttemptReason::SilentReplica)),
@@ -189,6 +202,28 @@ mod tests {
             assert_eq!(health.is_available(to_time(now_ms)), expected != HedgeDecision::FailOver);
             assert_eq!(health.decide_hedge(to_time(start_ms), to_time(now_ms)), expected);
         }
+    }
+
+    /// Clients with a few requests a second once hedged every expensive request, or 5% of all.
+    #[test]
+    fn one_late_attempt_is_no_stall_unless_the_replica_has_never_answered() {
+        let (mut health, to_time) = create_health();
+        let hedge = HedgeDecision::Hedge(AttemptReason::SilentReplica);
+        health.record_attempt(to_time(0));
+        assert_eq!(
+            health.decide_hedge(to_time(0), to_time(30)),
+            HedgeDecision::WaitUntil(to_time(53))
+        );
+        health.record_attempt(to_time(40));
+        assert_eq!(
+            health.decide_hedge(to_time(0), to_time(53)),
+            HedgeDecision::WaitUntil(to_time(63))
+        );
+        assert_eq!(health.decide_hedge(to_time(0), to_time(63)), hedge);
+
+        let mut health = Health::new(RequestClass::Read, &ClientOptions::default());
+        health.record_attempt(to_time(0));
+        assert_eq!(health.decide_hedge(to_time(0), to_time(300)), hedge);
     }
 
     #[test]
