@@ -94,3 +94,4 @@ A first attempt never started, because the previous run's replicas had not been 
 - **The command finished unaided after 482 s.** Half, 90% and all of the replicas were complete after 437, 480 and 481 s, and the last one had 1.3 times the entries. The traffic ended a minute before that.
 - **0.052% of the operations failed or took over a second during the growth, or 0.026% without `behind_token`.** That misses the 99.99%. Most were in the 10 s after the region's death, when 1.5% did, and four machines took the whole load beside the copy. The slow writes before the growth were not diagnosed.
 - **A paced copy has a long tail.** The last new replica received 110,000 to 140,000 entries a second until it lacked 470,000. It then gained only 6,000 a second on the writes, and needed 70 s for that rest, with idle cores, while a source lost about 20% to its host.
+  That rate is the [floor of a paced backlog](paced-shipping.md), twice what its origin adds. It stays: a higher floor would take CPU from a source whose own requests already queue, to shorten a growth that meets its target.

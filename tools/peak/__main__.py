@@ -18,6 +18,8 @@ from tools.peak.tables import Tables
 
 BUILD_DIRECTORY = "target/release"
 LOOPBACK = "127.0.0.1"
+# The balance after a growth is that of the last seconds of the traffic.
+BALANCE_SECONDS = 60
 
 
 def parse_window(text: str) -> range:
@@ -119,6 +121,8 @@ def print_summary(arguments: argparse.Namespace) -> None:
         tables.print_steal_classes(windows)
         tables.print_phases(plan.faults + arguments.faults)
         tables.print_growth(read_growth_events(arguments.results))
+        if plan.new_members:
+            tables.print_balance(range(max(end - BALANCE_SECONDS, 0), end))
         tables.print_incidents()
     if arguments.timeline:
         run.print_timeline(arguments.timeline)

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from tools.peak.connection import read_admin_key
+from tools.peak.network_probe import record_round_trips
 from tools.peak.plan import Member
 from tools.peak.sampler import (
     SAMPLE_INTERVAL_SECONDS,
@@ -33,17 +34,25 @@ def run_generator(
     options: list[str],
     output_file: Path,
     stop_event: threading.Event,
+    region: str = "",
 ) -> None:
-    """Writes the generator's report to `output_file`, and raises if it has failed."""
+    """Writes the generator's report to `output_file`, and raises if it has failed.
+
+    The report includes the network's round trips to the members in `region`.
+    """
     urls = ",".join(member.url for member in members)
     command = [str(binary), "generate", f"--url={urls}", f"--ca-cert={cluster}/ca.crt", *options]
     environment = {"RECALLSTORE_API_KEY": read_admin_key(cluster)}
     usage_samples: list[Sample] = []
-    report: dict[str, Any] = {"usage": usage_samples}
+    round_trips: list[tuple[int, int]] = []
+    report: dict[str, Any] = {"usage": usage_samples, "round_trips": round_trips}
     with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE) as process:
         assert process.stdout
         threading.Thread(target=kill_on_event, args=(process, stop_event), daemon=True).start()
         threading.Thread(target=sample_usage, args=(process, usage_samples), daemon=True).start()
+        near_urls = [member.url for member in members if member.region == region]
+        arguments = (near_urls, round_trips, lambda: process.returncode is None)
+        threading.Thread(target=record_round_trips, args=arguments, daemon=True).start()
         for line in process.stdout:
             fields = json.loads(line)
             for kind in fields.keys() & TIMELINE_KINDS:

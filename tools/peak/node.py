@@ -71,6 +71,7 @@ class Node:
 
     def _run_generator(self, plan: Plan, index: int) -> None:
         count, shard_count = len(plan.generator_hosts), plan.count_shards()
+        region_index = index * REGION_COUNT // count
         options = [
             f"--memories={plan.memory_count}",
             f"--steps={plan.steps}",
@@ -80,12 +81,19 @@ class Node:
             f"--generators={count}",
             f"--index={index}",
             f"--run-name={plan.run_name}",
-            f"--region={index * REGION_COUNT // count}",
+            f"--region={region_index}",
             *plan.generator_options,
         ]
         output_file = self.results / f"generator-{index}.load.gz"
+        region = plan.members[region_index * len(plan.members) // REGION_COUNT].region
         run_generator(
-            self.generator, self.cluster, plan.members, options, output_file, self.stop_event
+            self.generator,
+            self.cluster,
+            plan.members,
+            options,
+            output_file,
+            self.stop_event,
+            region,
         )
 
     def _run_replica(self, plan: Plan, member: Member) -> None:

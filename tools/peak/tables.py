@@ -4,9 +4,11 @@ import collections
 import dataclasses
 import math
 import statistics
+from collections.abc import Mapping, Sequence
 
 from tools.peak.caller_figures import Results, sum_results
 from tools.peak.generator_steal import classify_by_steal
+from tools.peak.network_probe import format_round_trips
 from tools.peak.phases import (
     PHASE_HEADER,
     Phase,
@@ -37,6 +39,7 @@ STEAL_HEADER = [
     "Search / write p99, ms",
     "Failed or over 1 s",
 ]
+BALANCE_COLUMNS = ["Answers a second", "Cores", "Stored at the end, GB"]
 AVAILABILITY_HEADER = [
     "Event",
     "Seconds",
@@ -135,6 +138,7 @@ class Tables:
             ),
             "Write p50 / p99 at the callers, ms": format_latency(writes),
             "Of that, the generators' own delay, ms": format_latency(delays),
+            "The network's round trip in a region, ms": format_round_trips(run.generators, window),
             "Failed or over 1 s": format_share(total.count_slow(), total),
             "Device reads per search": f"{read_rate / search_rate:.2f}",
             "The machines' time": format_time_parts(replicas, *times),
@@ -252,6 +256,23 @@ class Tables:
         end = min(math.ceil(events[-1][0] - self._run.start_time), self._run.duration_seconds)
         print_table(AVAILABILITY_HEADER, [self._measure_availability("Growth", range(start, end))])
 
+    def print_balance(self, window: range) -> None:
+        """Prints each replica's load in `window` and its bytes at the end, beside their means."""
+        figures = {}
+        for replica in self._replicas:
+            samples = self._run.select_samples(replica.report.samples, window)
+            if len(samples) > 1:
+                rates = sum_rates([samples])
+                figures[f"{replica.member.name} of {replica.member.shard_id}"] = (
+                    sum_values(rates, "requests_total", "ok"),
+                    rates["cpu_seconds"],
+                    sum_values(samples[-1], "stored ") / 1e9,
+                )
+        header = [f"Seconds {window.start} to {window.stop}", *BALANCE_COLUMNS]
+        print_table(header, format_balance(figures))
+        if omitted_count := len(self._replicas) - len(figures):
+            print(f"\n**{omitted_count} replicas have too few samples in those seconds.**")
+
     def print_incidents(self) -> None:
         counts: collections.Counter[str] = collections.Counter()
         print()
@@ -264,6 +285,16 @@ class Tables:
                 )
         for message, count in counts.most_common(LISTED_WARNING_COUNT):
             print(f"- {count} times in the logs: `{message}`")
+
+
+def format_balance(figures: Mapping[str, Sequence[float]]) -> list[list[str]]:
+    """Returns a row for each replica, with the deviation of each figure from its column's mean."""
+    means = [statistics.mean(column) for column in zip(*figures.values(), strict=True)]
+
+    def format_cell(value: float, mean: float) -> str:
+        return f"{value:,.{0 if mean >= 100 else 2}f} ({value / mean - 1 if mean else 0:+.0%})"
+
+    return [[name, *map(format_cell, values, means)] for name, values in figures.items()]
 
 
 def format_share(count: int, total: Results) -> str:

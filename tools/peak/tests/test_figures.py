@@ -3,6 +3,7 @@ import math
 from tools.peak.caller_figures import format_caller_figures, merge_timelines
 from tools.peak.generator_steal import classify_by_steal
 from tools.peak.replica_figures import sum_rates
+from tools.peak.tables import format_balance
 
 
 def test_timelines_are_aligned_and_a_failure_counts_as_slow():
@@ -45,3 +46,10 @@ def test_operations_are_classified_by_the_steal_of_their_generator():
         for bound, each in classes.items()
     }
     assert counts == {0.4: (20, 0), math.inf: (50, 50)}
+
+
+def test_the_balance_shows_each_deviation_from_the_mean():
+    assert format_balance({"r1-1": (1200, 1.0), "r1-2": (800, 3.0)}) == [
+        ["r1-1", "1,200 (+20%)", "1.00 (-50%)"],
+        ["r1-2", "800 (-20%)", "3.00 (+50%)"],
+    ]

@@ -1,5 +1,6 @@
 """A whole run on this machine, with the debug builds."""
 
+import re
 import subprocess
 import sys
 
@@ -30,6 +31,7 @@ def test_two_shards_serve_verified_answers_through_a_wiped_disk(tmp_path):
     assert "12 replicas, of which 12 have reported" in summary
     assert "| Recovery from wipe:r2-2@2+2 | 1 |" in summary
     assert "exited with status" not in summary
+    assert re.search(r"round trip in a region, ms \| [\d.]+ / [\d.]+ \|", summary)
     run = Run(tmp_path)
     assert len({report["start_time"] for report in run.generators}) == 1
     assert all(report["verified_count"] > 24 for report in run.generators)
@@ -53,6 +55,7 @@ def test_a_cluster_doubles_under_load_and_a_rebuild_keeps_its_vector_ids(tmp_pat
         )
     summary = run_tool("summary", f"--results={tmp_path}")
     assert "`exit status 0`" in summary
+    assert re.search(r"^\| r1-1 of s[01] \| [\d.]+ \([+-]\d+%\) \|", summary, re.MULTILINE)
     assert "vector ids were compared after 1 rebuilds" in summary
     shard_ids = [report.shard_id for report in Run(tmp_path).replicas.values()]
     assert sorted(shard_ids) == ["s0"] * 6 + ["s1"] * 6
