@@ -4,6 +4,7 @@ mod access;
 mod activity;
 mod certificates;
 mod cluster_audit;
+mod concurrent_session;
 mod conditional_writes;
 mod conflicts;
 mod counts;

@@ -73,9 +73,9 @@ async fn a_missing_memory_advances_the_token() {
     assert_eq!(session.token().export(), "after-delete");
 }
 
-/// A replica reports the loss of a write only if a part of the token names it exactly.
+/// A replica reports the loss of a write only if the token has a range with its sequence.
 #[tokio::test]
-async fn token_of_each_of_seven_concurrent_writes_is_kept() {
+async fn each_of_seven_concurrent_writes_stays_in_the_token() {
     let ([mut replica], session) = start_replicas(build_untimed_options());
     let mut pending_writes = Vec::new();
     for sequence in [1, 3, 5, 7, 9, 11, 10] {
@@ -94,8 +94,10 @@ async fn token_of_each_of_seven_concurrent_writes_is_kept() {
         request.send_success(&token);
         tokens.push(write.await.unwrap().unwrap());
     }
+    let merged = Token::decode(&session.token().export(), &TokenKey([7; 32])).unwrap();
     for token in tokens {
-        assert!(session.token().export().contains(&token), "the session dropped the token {token}");
+        let write = Token::decode_unverified(&token).unwrap();
+        assert!(merged.includes_token(&write), "the session dropped the write of {token}");
     }
 }
 

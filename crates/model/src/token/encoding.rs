@@ -88,9 +88,11 @@ impl Token {
     /// Verifies and merges all parts of `text`, whatever their shards are.
     pub fn decode(text: &str, key: &TokenKey) -> Result<Self, StoreError> {
         let mut merged = Self::default();
-        for part in TokenPart::split_token(text) {
+        let parts = TokenPart::split_token(text);
+        for part in parts.clone().filter(|part| part.parse_write_range().is_none()) {
             merged.merge_token(&part.decode_token(key)?);
         }
+        merged.add_range_parts(parts);
         Ok(merged)
     }
 

@@ -70,11 +70,15 @@ impl SentToken {
         mut accept_descendant: impl FnMut(&Token) -> Result<bool, StoreError>,
     ) -> Result<Token, StoreError> {
         let mut merged = Token { shard_id, ..Token::default() };
-        let mut needs_placeholder_check = false;
+        let (mut needs_placeholder_check, mut has_range_part) = (false, false);
         for part in self.iter_parts() {
             let is_related = part.shard_id.is_related_to(shard_id);
             if part.is_placeholder() {
                 needs_placeholder_check |= is_related;
+                continue;
+            }
+            if part.parse_write_range().is_some() {
+                has_range_part = true;
                 continue;
             }
             let is_outdated = |timestamp| timestamp <= merged.timestamp;
@@ -89,6 +93,11 @@ impl SentToken {
                 (merged.timestamp, merged.date_offset_seconds) =
                     (token.timestamp, token.date_offset_seconds);
             }
+        }
+        if has_range_part {
+            merged.add_range_parts(
+                self.iter_parts().filter(|part| part.shard_id.is_related_to(shard_id)),
+            );
         }
         if needs_placeholder_check {
             self.check_placeholders(|id| id.is_related_to(shard_id))?;
@@ -108,8 +117,9 @@ impl SentToken {
             let inherited = self
                 .iter_parts()
                 .filter(|part| part.shard_id == shard_id || part.shard_id.is_ancestor_of(shard_id));
-            (inherited.filter_map(|part| part.decode_token(key).ok()))
+            (inherited.clone().filter_map(|part| part.decode_token(key).ok()))
                 .for_each(|part| merged.merge_token(&part));
+            merged.add_range_parts(inherited);
             return self.encode_response(&merged, shard_id, key);
         }
         let mut response = token.encode_part(shard_id, key);
@@ -120,12 +130,13 @@ impl SentToken {
         }
         let mut others: Vec<(ShardId, Cow<'_, str>)> = Vec::new();
         for part in self.iter_parts().filter(|part| part.shard_id != shard_id) {
+            let path = std::iter::once(shard_id).chain(shard_id.ancestors());
+            let siblings = path.take_while(|id| *id != part.shard_id).flat_map(ShardId::sibling);
             if !part.shard_id.is_ancestor_of(shard_id) {
                 others.push((part.shard_id, part.text.into()));
+            } else if let Some(range) = part.parse_write_range() {
+                others.extend(siblings.map(|id| (id, range.to_part(id).into())));
             } else if let Ok(inherited) = part.decode_token(key) {
-                let path = std::iter::once(shard_id).chain(shard_id.ancestors());
-                let siblings =
-                    path.take_while(|id| *id != part.shard_id).flat_map(ShardId::sibling);
                 others.extend(siblings.map(|id| (id, inherited.encode_part(id, key).into())));
             }
         }
@@ -147,7 +158,11 @@ impl SentToken {
     pub fn encode_valid_parts(&self, shard_id: ShardId, key: &TokenKey) -> String {
         let mut valid = Self::new(None);
         (self.iter_parts())
-            .filter(|part| part.is_placeholder() || part.decode_token(key).is_ok())
+            .filter(|part| {
+                part.is_placeholder()
+                    || part.parse_write_range().is_some()
+                    || part.decode_token(key).is_ok()
+            })
             .for_each(|part| valid.add_parts(part.text));
         match valid.decode_token(shard_id, key, |_| Ok(false)) {
             Ok(token) => valid.encode_response(&token, shard_id, key),
@@ -168,15 +183,21 @@ impl SentToken {
         if parts.clone().all(TokenPart::is_placeholder) {
             return append_parts(response, &group[0].1);
         }
-        for part in parts.filter(|part| !part.is_placeholder()) {
+        let (ranges, parts): (Vec<_>, Vec<_>) =
+            parts.partition(|part| part.parse_write_range().is_some());
+        for part in parts.into_iter().filter(|part| !part.is_placeholder()) {
             match self.decode_part(part, key) {
                 Ok(Some(token)) => merged.get_or_insert_default().merge_token(&token),
                 Ok(None) => {}
                 Err(_) => append_parts(response, part.text),
             }
         }
-        if let Some(merged) = merged {
-            append_parts(response, &merged.encode_part(group[0].0, key));
+        match merged {
+            Some(mut merged) => {
+                merged.add_range_parts(ranges.into_iter());
+                append_parts(response, &merged.encode_part(group[0].0, key));
+            }
+            None => ranges.iter().for_each(|part| append_parts(response, part.text)),
         }
     }
 
@@ -211,8 +232,8 @@ impl SentToken {
         self.text.contains('~')
     }
 
-    /// Yields the parts that replicas have issued.
-    fn iter_parts(&self) -> impl Iterator<Item = TokenPart<'_>> {
+    /// Yields the parts that belong to a shard.
+    fn iter_parts(&self) -> impl Iterator<Item = TokenPart<'_>> + Clone {
         TokenPart::split_token(&self.text).filter(|part| UnresolvedPut::parse(part.text).is_none())
     }
 }

@@ -4,8 +4,9 @@ use std::fmt;
 
 use itertools::Itertools;
 
+use super::TokenPart;
 use super::part::append_parts;
-use super::{Token, TokenPart};
+use super::selection::select_necessary_parts;
 use crate::{ShardId, Timestamp};
 
 /// Common proxies limit one header line to 8 KiB.
@@ -27,9 +28,6 @@ struct ShardParts {
     /// The parts, separated by commas.
     text: String,
     timestamp: Timestamp,
-    /// The parts whose writes only a merge of several others includes. A merge joins ranges only
-    /// while they are too many, so a further part can make these necessary again.
-    omitted: Vec<(String, Token)>,
 }
 
 impl TokenSet {
@@ -128,7 +126,6 @@ impl TokenSet {
             self.update_parts(shard_id, |parts| {
                 let kept = split_parts(&parts.text).filter(|text| !contains_part(&refused, text));
                 parts.replace_text(Vec::from_iter(kept).join(","));
-                parts.omitted.clear();
             });
         }
     }
@@ -167,52 +164,13 @@ impl ShardParts {
 
     fn merge_response(&mut self, sent: &str, received: String) {
         if self.text == sent {
-            self.omitted.clear();
             return self.replace_text(received);
         }
         let is_replaced = |text: &str| contains_part(sent, text) || contains_part(&received, text);
         let kept = split_parts(&self.text).filter(|text| !is_replaced(text));
-        let text = select_necessary_parts(kept.chain(split_parts(&received)), &mut self.omitted);
+        let text = select_necessary_parts(self.shard_id, kept.chain(split_parts(&received)));
         self.replace_text(text);
     }
-}
-
-/// Leaves out the parts that others include, so that the list does not grow with the concurrency.
-/// It moves those to `omitted`, and takes back each one that has become necessary again.
-fn select_necessary_parts<'a>(
-    texts: impl Iterator<Item = &'a str>,
-    omitted: &mut Vec<(String, Token)>,
-) -> String {
-    let mut tokens: Vec<_> = texts.map(|text| (text, Token::decode_unverified(text))).collect();
-    tokens.sort_by_key(|(_, token)| token.as_ref().map(|token| token.timestamp));
-
-    let mut index = 0;
-    while index < tokens.len() && tokens.len() > 1 {
-        let mut others = Token::default();
-        for (_, other) in tokens[..index].iter().chain(&tokens[index + 1..]) {
-            other.iter().for_each(|other| others.merge_token(other));
-        }
-        // A token that cannot be decoded has the format of a newer server.
-        if tokens[index].1.as_ref().is_some_and(|token| others.includes_token(token)) {
-            let (text, token) = tokens.remove(index);
-            omitted.extend(token.map(|token| (text.to_owned(), token)));
-        } else {
-            index += 1;
-        }
-    }
-    let mut selected = Vec::from_iter(tokens.iter().map(|(text, _)| *text)).join(",");
-    let mut merged = Token::default();
-    for token in tokens.iter().flat_map(|(_, token)| token) {
-        omitted.retain(|(_, other)| !token.includes_write_ranges(other));
-        merged.merge_token(token);
-    }
-    while let Some(index) = omitted.iter().position(|(_, each)| !merged.includes_write_ranges(each))
-    {
-        let (text, token) = omitted.swap_remove(index);
-        append_parts(&mut selected, &text);
-        merged.merge_token(&token);
-    }
-    selected
 }
 
 /// Returns the parts of each shard in `token`, without placeholders, ordered by shard id.

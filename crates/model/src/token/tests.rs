@@ -132,19 +132,61 @@ fn the_replacement_token_has_only_the_valid_parts() {
     assert_eq!(list_origins(&Token::decode(&replacement, &KEY).unwrap()), [1, 2]);
 }
 
+/// One origin gives consecutive sequences, and three leave gaps between them.
 #[test]
 fn concurrent_writes_leave_a_complete_token_with_five_parts_per_origin() {
-    let mut numbers: Vec<u64> = (1..=1000).collect();
-    fastrand::Rng::with_seed(1).shuffle(&mut numbers);
-    let (mut set, mut expected) = (TokenSet::default(), Token::default());
-    for number in numbers {
-        let token = build_token(number % 3, number);
-        expected.merge_token(&token);
-        set.merge_response("", &token.encode(&KEY));
-        assert!(Token::decode(&set.to_string(), &KEY).unwrap().includes_token(&expected));
-        // A token has four ranges of writes for each origin, and the oldest needs both its ends.
-        assert!(set.to_string().split(',').count() <= 15);
+    for (origin_count, is_shuffled) in itertools::iproduct!([1, 3], [false, true]) {
+        let mut numbers: Vec<u64> = (1..=1000).collect();
+        if is_shuffled {
+            fastrand::Rng::with_seed(1).shuffle(&mut numbers);
+        }
+        let mut set = TokenSet::default();
+        let tokens = Vec::from_iter(
+            numbers.iter().map(|number| build_token(number % origin_count, *number)),
+        );
+        for (index, token) in tokens.iter().enumerate() {
+            set.merge_response("", &token.encode(&KEY));
+            let merged = decode_token(&set.to_string(), "s").unwrap();
+            assert!(tokens[..=index].iter().all(|token| merged.includes_token(token)));
+            // Each origin has one signed part, and at most four ranges.
+            assert!(set.to_string().split(',').count() as u64 <= 5 * origin_count);
+        }
     }
+}
+
+fn build_concurrent_token(shard_id: &str, numbers: &[u64]) -> String {
+    let mut set = TokenSet::default();
+    numbers.iter().for_each(|number| set.merge_response("", &build_part(shard_id, 1, *number)));
+    set.to_string()
+}
+
+#[test]
+fn a_few_concurrent_writes_stay_apart_from_the_entries_between_them() {
+    let token = decode_token(&build_concurrent_token("s", &[7, 1, 4]), "s").unwrap();
+    let included = (1..9).filter(|number| token.includes_token(&build_token(1, *number)));
+    assert_eq!(Vec::from_iter(included), [1, 4, 7]);
+}
+
+#[test]
+fn the_ranges_of_concurrent_writes_pass_through_other_shards_and_splits() {
+    for (written_id, answering_id, read_id) in
+        [("s", "s01", "s01"), ("s", "s01", "s00"), ("s", "s01", "s1"), ("s0", "s1", "s0")]
+    {
+        let text = build_concurrent_token(written_id, &[1, 4, 7]);
+        let response = answer_write(&text, parse_id(answering_id), 2, 9).unwrap();
+        let token = decode_token(&response, read_id).unwrap();
+        assert!(token.includes_token(&build_token(1, 1)), "{response} on {read_id}");
+        assert!(!response.contains('!'), "{response} has a range that is not merged");
+    }
+}
+
+#[test]
+fn a_range_adds_no_write_that_the_signed_parts_lack() {
+    let text = format!("AA!1!3!90,AA!1!70!80,AA!2!1!5,{}", build_part("s", 1, 5));
+    let mut expected = build_token(1, 3);
+    [4, 5].into_iter().for_each(|number| expected.merge_token(&build_token(1, number)));
+    assert_eq!(decode_token(&text, "s").unwrap(), expected);
+    assert_eq!(decode_token("AA!1!5!3", "s").unwrap_err().code, ErrorCode::InvalidToken);
 }
 
 /// The session starts on one shard, which then becomes 200. Responses arrive out of order.

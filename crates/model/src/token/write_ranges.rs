@@ -85,10 +85,12 @@ impl WriteRanges {
     }
 
     pub fn includes_ranges(&self, other: &Self) -> bool {
-        other.iter().all(|range| {
-            self.iter().any(|own| {
-                own.origin == range.origin && own.first <= range.first && own.last >= range.last
-            })
+        other.iter().all(|range| self.includes_range(range))
+    }
+
+    pub fn includes_range(&self, range: WriteRange) -> bool {
+        self.iter().any(|own| {
+            own.origin == range.origin && own.first <= range.first && own.last >= range.last
         })
     }
 }
