@@ -116,6 +116,6 @@ python3 -m tools.peak init --memories 2000000 --memory-limit-mb 1317 --threads 6
 
 So the guess was wrong: the same replicas, which were 43% idle, answered the others. The hot generator's six threads were half idle too. The top of its profile was `WriteRanges::insert_range` and `ShardParts::merge_response`, with 0.6 cores, and then `memmove` with 0.2.
 Those run under the one mutex of a session's token, and one session has 80% of the assistant's requests. For each response, `select_necessary_parts` merges all pairs of the token's parts and scans the omitted ones, whose number follows the requests in flight.
-A delay thus makes each response dearer, which prolongs the delay. That the threads wait for this mutex is inferred from the code, and the fault is [not fixed](../docs/known-issues.md). The run was stopped before that generator had verified its answers.
+A delay thus makes each response dearer, which prolongs the delay. That the threads wait for this mutex is inferred from the code, and the fault was [fixed later](concurrent-session-token.md). The run was stopped before that generator had verified its answers.
 
 At ten shards, the hot assistant's generator also verified for 170 s longer than the others, which cost 37 core-hours. `--verify-max-writes 20000` avoids that.
