@@ -1,7 +1,6 @@
 """Known issues of conflict reports, ETags, shards and memory. Each test is expected to fail."""
 
 import asyncio
-import contextlib
 
 from tools.harness.ports import reserve_ports
 from tools.harness.sharded_cluster import run_sharded_cluster
@@ -32,40 +31,6 @@ async def test_cut_off_region_serves_no_erased_memory(tmp_path):
             response = await client.send_once(second, "GET", "memories/m")
         with check_promise():
             assert response.code != "ok"
-
-
-@mark_known_issue("a resumed replica can copy the keys of an outdated one", is_deterministic=False)
-async def test_connected_shard_refuses_a_key_that_was_revoked_during_its_pause(tmp_path):
-    async with run_sharded_cluster(tmp_path, ["h", "p"], region_count=1) as cluster:
-        revoking, connected, cut_off = (cluster.list_members(each["id"]) for each in cluster.shards)
-        key = await cluster.wait_for_success(revoking[0], "POST", "/v1/keys", {"role": "read"})
-        headers = {"Authorization": f"Bearer {key['key']}"}
-        request = "POST", "/v1/assistants/kim/list", {}, headers
-        await cluster.wait_for_success(connected[0], *request)
-
-        def pause_replicas(stack, names):
-            for name in names:
-                stack.enter_context(cluster.replicas[name].pause_process())
-
-        with contextlib.ExitStack() as later_resumption:
-            pause_replicas(later_resumption, connected)
-            with contextlib.ExitStack() as earlier_resumption:
-                pause_replicas(earlier_resumption, cut_off)
-                links = cluster.get_boundary_links(revoking)
-                cluster.network.reset_links(links)
-                path = f"/v1/keys/{key['id']}/revoke"
-                await cluster.wait_for_success(revoking[0], "POST", path, {"id": key["id"]})
-                # Only a pause of over 2 s starts a catch-up.
-                await asyncio.sleep(2.5)
-            for name in cut_off:
-                await cluster.wait_for_success(name, "POST", "/v1/assistants/zoe/list", {})
-            cluster.network.heal_links(link for link in links if set(link).isdisjoint(cut_off))
-        statuses = []
-        for name in connected:
-            await cluster.wait_for_success(name, "POST", "/v1/assistants/kim/list", {})
-            statuses.append((await cluster.send_request(name, *request))[0])
-        with check_promise():
-            assert statuses == [401, 401]
 
 
 @mark_known_issue("a refill lacks the first erase, and its ages start at zero")

@@ -13,7 +13,7 @@ import orjson
 import pytest
 
 from tools.blackbox.tests.scenario import KIB, MIB
-from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.known_issues import check_promise
 from tools.regressions.support import ASSISTANT, ApiClient, purge_replicas, run_cluster
 
 BUDGET_MIB = 16
@@ -220,10 +220,7 @@ async def fetch_map_and_filter_bytes(cluster, replica):
     return float(map_bytes) + float(filter_bytes)
 
 
-ERASED_IDS = mark_known_issue("segment maps and row filters stay resident for every erased id")
-
-
-@pytest.mark.parametrize("removal", ["delete", pytest.param("erase", marks=ERASED_IDS)])
+@pytest.mark.parametrize("removal", ["delete", "erase"])
 async def test_removed_ids_do_not_stay_in_memory(tmp_path, wait_for_promise, removal):
     id_count, batch_size = 10_000, 500
     tuning = TUNING | {

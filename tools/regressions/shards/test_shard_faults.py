@@ -1,6 +1,7 @@
 """Sessions that use several shards through any replica, while replicas and links fail."""
 
 import asyncio
+import contextlib
 import random
 
 import pytest
@@ -156,3 +157,35 @@ async def test_large_forwarded_batch_crosses_a_slow_link(tmp_path):
         with cluster.network.limit_bandwidth(links, 500_000):
             status, _ = await cluster.send_request(cluster.list_members("s0")[0], *request)
         assert status == 200
+
+
+async def test_connected_shard_refuses_a_key_that_was_revoked_during_its_pause(tmp_path):
+    async with run_sharded_cluster(tmp_path, ["h", "p"], region_count=1) as cluster:
+        revoking, connected, cut_off = (cluster.list_members(each["id"]) for each in cluster.shards)
+        key = await cluster.wait_for_success(revoking[0], "POST", "/v1/keys", {"role": "read"})
+        headers = {"Authorization": f"Bearer {key['key']}"}
+        request = "POST", "/v1/assistants/kim/list", {}, headers
+        await cluster.wait_for_success(connected[0], *request)
+
+        def pause_replicas(stack, names):
+            for name in names:
+                stack.enter_context(cluster.replicas[name].pause_process())
+
+        with contextlib.ExitStack() as later_resumption:
+            pause_replicas(later_resumption, connected)
+            with contextlib.ExitStack() as earlier_resumption:
+                pause_replicas(earlier_resumption, cut_off)
+                links = cluster.get_boundary_links(revoking)
+                cluster.network.reset_links(links)
+                path = f"/v1/keys/{key['id']}/revoke"
+                await cluster.wait_for_success(revoking[0], "POST", path, {"id": key["id"]})
+                # Only a pause of over 2 s starts a catch-up.
+                await asyncio.sleep(2.5)
+            for name in cut_off:
+                await cluster.wait_for_success(name, "POST", "/v1/assistants/zoe/list", {})
+            cluster.network.heal_links(link for link in links if set(link).isdisjoint(cut_off))
+        statuses = []
+        for name in connected:
+            await cluster.wait_for_success(name, "POST", "/v1/assistants/kim/list", {})
+            statuses.append((await cluster.send_request(name, *request))[0])
+        assert statuses == [401, 401]
