@@ -26,9 +26,9 @@ const MAX_DURATION: Duration = Duration::from_hours(24);
 /// A request costs several times as much on a replica that has not cached its assistant. So the
 /// client keeps each assistant on one replica, and moves it only after a failure or a long silence.
 ///
-/// - If a replica answers nothing for [`ClientOptions::hedge_delay`] plus 1.5 times its mean
-///   latency, each waiting request is *hedged*: it is also sent to the next replica. A single late
-///   request waits 5 times as long, and a large or wide one 50 times.
+/// - If a replica leaves two attempts in a row unanswered for [`ClientOptions::hedge_delay`] plus
+///   1.5 times its mean latency, each waiting request is *hedged*: it is also sent to the next
+///   replica. A single late request waits 5 times as long, and a large or wide one 50 times.
 /// - After about 350 ms of silence, a failed connection, or most 503 and 504 responses, the replica
 ///   is *avoided* until it answers a probe. Reads and writes avoid it separately.
 /// - After `behind_token`, `repairing`, `overloaded`, `index_backlog` or a forwarded refusal, the
