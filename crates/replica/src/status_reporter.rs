@@ -40,7 +40,9 @@ impl StatusReporter<'_> {
         let total_bytes = flushed.byte_count();
         let done_bytes = total_bytes - gaps.iter().map(|gap| gap.byte_count()).sum::<u64>();
         let index = IndexStatus {
-            backlog: IndexBacklog::measure(&snapshot, self.settings).0,
+            backlog: IndexBacklog::measure(&snapshot, self.settings)
+                .include_garbage(self.compactor.meter.get_limiting_backlog())
+                .0,
             unflushed_bytes: snapshot.log.end() - flushed.end,
             run_count: snapshot.layout.index_runs.len(),
             cache_bytes: snapshot.cache.byte_count(),

@@ -1,5 +1,6 @@
 //! The `Host` of one simulated process. It records outputs for the event loop to execute.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -30,13 +31,16 @@ pub struct SimulatedHost {
     started_at: Duration,
     monotonic_nanoseconds: AtomicU64,
     wall_nanoseconds: AtomicU64,
+    /// The monotonic time since which all requests count as late.
+    pub congested_since: OnceLock<Duration>,
     outputs: Mutex<Vec<Output>>,
 }
 
 impl SimulatedHost {
     pub fn new(disk: ProcessDisk, started_at: Duration) -> Self {
-        let (monotonic_nanoseconds, wall_nanoseconds, outputs) = Default::default();
-        Self { disk, started_at, monotonic_nanoseconds, wall_nanoseconds, outputs }
+        let (monotonic_nanoseconds, wall_nanoseconds, congested_since, outputs) =
+            Default::default();
+        Self { disk, started_at, monotonic_nanoseconds, wall_nanoseconds, congested_since, outputs }
     }
 
     pub fn set_clocks(&self, now: Duration, offset_nanoseconds: i64) {
@@ -68,6 +72,12 @@ impl Host for SimulatedHost {
 
     fn send_message(&self, link: Link, channel: Channel, message: Message) {
         self.push_output(Output::Send(link, channel, message));
+    }
+
+    fn get_congested_duration(&self) -> Duration {
+        self.congested_since
+            .get()
+            .map_or(Duration::ZERO, |since| self.get_monotonic_time() - *since)
     }
 
     fn close_link(&self, link: Link) {

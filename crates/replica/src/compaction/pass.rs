@@ -1,13 +1,16 @@
 //! The state machine of a pass. It reads snapshots, and leaves every change to its caller.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
 use recallstore_model::LogPosition;
 use recallstore_storage::{LogRange, StorageResult, Volume};
 
+use super::backlog::LogSample;
 use super::job::RewriteJob;
+use super::meter::GarbageMeter;
 use super::purge_request::Purge;
 use super::scan::GarbageScan;
 use super::schedule::{Schedule, find_rewritable_end};
@@ -20,6 +23,7 @@ use crate::{Progress, ReplicaConfig, Settings};
 pub(super) struct PassRunner {
     pub schedule: Schedule,
     settings: Settings,
+    meter: Arc<GarbageMeter>,
     pass: Option<Pass>,
     /// The end of the rows that any pass has scanned. A removed entry's superseder may lie after
     /// the end of its pass, and an index that was rebuilt meanwhile has no other record of it.
@@ -59,16 +63,22 @@ struct Pass {
 enum Phase {
     /// Waits until the rows are flushed and a policy is available.
     Preparing,
-    Scanning(Box<GarbageScan>),
+    /// Has the totals of the log at the start of the scan.
+    Scanning(Box<GarbageScan>, LogSample),
     Rewriting(VecDeque<RewriteJob>),
 }
 
 impl PassRunner {
-    pub fn open(volume: &Volume, config: &ReplicaConfig) -> StorageResult<Self> {
+    pub fn open(
+        volume: &Volume,
+        config: &ReplicaConfig,
+        meter: Arc<GarbageMeter>,
+    ) -> StorageResult<Self> {
         let schedule = Schedule::open(volume, config)?;
         Ok(Self {
             schedule,
             settings: config.settings.clone(),
+            meter,
             pass: None,
             scanned_end: LogPosition(0),
             needs_index_purge: false,
@@ -150,7 +160,7 @@ impl PassRunner {
         now: Duration,
         build_policy: impl FnOnce(Option<&Purge>) -> Option<GarbagePolicy>,
     ) -> StorageResult<Action> {
-        let Self { schedule, settings, pass: Some(pass), scanned_end, .. } = self else {
+        let Self { schedule, settings, meter, pass: Some(pass), scanned_end, .. } = self else {
             return Ok(Action::Wait);
         };
         let (is_purge, log_end) = (pass.purge.is_some(), snapshot.log.end());
@@ -162,7 +172,8 @@ impl PassRunner {
                 Some(policy) => pass.start_scan(snapshot, policy, settings),
                 None => return Ok(Action::Wait),
             },
-            Phase::Scanning(scan) => {
+            Phase::Scanning(scan, sample) => {
+                let sample = *sample;
                 *scanned_end = snapshot.layout.flushed_range().end;
                 let result = scan.scan_next_keys(snapshot, settings.estimate_page_cache_bytes());
                 if let Some(segments) = &mut pass.header_segments {
@@ -172,11 +183,18 @@ impl PassRunner {
                     (pass.is_complete, pass.phase) = (false, Phase::Preparing);
                 }
                 if let Some(jobs) = result? {
+                    if pass.postponed_ranges.is_none() {
+                        let garbage_bytes = jobs.iter().map(|job| job.garbage_bytes).sum();
+                        meter.update_debt(|debt| debt.record_scan(sample, garbage_bytes));
+                    }
                     pass.finish_scan(jobs, schedule, settings);
                 }
             }
             Phase::Rewriting(jobs) if !jobs.is_empty() => {
-                let job = jobs.pop_front_if(|_| is_purge || schedule.is_rewrite_due(log_end, now));
+                let pause_factor = meter.get_backlog().compute_pause_factor();
+                let job = jobs.pop_front_if(|_| {
+                    is_purge || schedule.is_rewrite_due(log_end, now, pause_factor)
+                });
                 let Some(job) = job else { return Ok(Action::Wait) };
                 schedule.record_rewrite_start(&job, log_end, now);
                 return Ok(Action::Rewrite(job));
@@ -196,12 +214,15 @@ impl PassRunner {
                 pass.postponed_ranges = Some(ranges.dedup().collect());
                 pass.phase = Phase::Preparing;
             }
-            Phase::Rewriting(_) if is_purge => {
+            Phase::Rewriting(_) => {
+                meter.update_debt(|debt| debt.record_pass_end(&snapshot.log));
                 let is_complete = pass.is_complete;
-                (self.pass, self.needs_index_purge) = (None, true);
-                return Ok(Action::FinishPurgePass { is_complete });
+                self.pass = None;
+                if is_purge {
+                    self.needs_index_purge = true;
+                    return Ok(Action::FinishPurgePass { is_complete });
+                }
             }
-            Phase::Rewriting(_) => self.pass = None,
         }
         Ok(Action::Continue)
     }
@@ -219,7 +240,7 @@ impl PassRunner {
 
     pub fn count_plan_bytes(&self) -> u64 {
         self.pass.as_ref().map_or(0, |pass| match &pass.phase {
-            Phase::Scanning(scan) => scan.count_resident_bytes(),
+            Phase::Scanning(scan, _) => scan.count_resident_bytes(),
             _ => pass.iter_planned_jobs().map(RewriteJob::count_resident_bytes).sum(),
         })
     }
@@ -239,8 +260,9 @@ impl Pass {
         self.is_complete &=
             self.purge.as_ref().is_some_and(|purge| purge.is_covered_by(&policy.held_by_contacts));
         self.is_ordered = self.is_complete;
+        let sample = LogSample::measure(snapshot, &policy.held_by_contacts);
         let scan = GarbageScan::new(jobs, policy, self.is_complete, settings.compaction_plan_bytes);
-        self.phase = Phase::Scanning(Box::new(scan));
+        self.phase = Phase::Scanning(Box::new(scan), sample);
     }
 
     fn finish_scan(

@@ -71,6 +71,14 @@ impl WriteEnvironment for Replica {
         self.lsm.has_failed_flush()
     }
 
+    fn get_garbage_backlog(&self) -> f64 {
+        self.compactor.meter.get_limiting_backlog()
+    }
+
+    fn measure_garbage_backlog(&self, free_bytes: u64) {
+        self.compactor.measure_backlog(self, free_bytes);
+    }
+
     fn measure_date_offset(&self) -> DateOffset {
         self.clocks.measure_date_offset()
     }

@@ -82,7 +82,7 @@ impl Replica {
                 | check_result(self.lsm.merge_index_runs(None))),
             Worker::Rebuild => Ok(check_result(self.lsm.rebuild_corrupt_rows())
                 | check_result(self.lsm.rebuild_index_piece())),
-            Worker::Compact => Ok(self.may_compact() && self.compactor.run_step(self)?),
+            Worker::Compact => self.compactor.run_step(self, self.may_compact()),
             Worker::Repair => self.repairer.segments.repair_log(),
             Worker::Conflicts => Ok(check_result(self.track_conflicts())),
             Worker::Checkpoint => {
@@ -120,7 +120,8 @@ impl Replica {
         let reports = self.core.update(|core, _| core.replicator.list_reported_vectors());
         let is_catching_up =
             self.bulk_catch_up.is_active() || self.readiness.check_ready().is_err();
-        self.conflicts.run_step(&self.store.load_snapshot(), &self.volume, &reports, is_catching_up)
+        let snapshot = self.store.load_snapshot();
+        self.conflicts.run_step(&*self.host, &snapshot, &self.volume, &reports, is_catching_up)
     }
 
     /// A full disk may be what keeps a replica from catching up, so it needs no readiness.

@@ -64,7 +64,7 @@ impl WriteAdmission<'_> {
             .unwrap_or((self.replica, own_backlog));
         if backlog.is_full() {
             let message = format!(
-                "index compaction is behind on replica {slowest}: its backlog is {:.0}% of the limit",
+                "compaction is behind on replica {slowest}: its backlog is {:.0}% of the limit",
                 backlog.0 * 100.0
             );
             return Err(StoreError::new(ErrorCode::IndexBacklog, message));

@@ -6,6 +6,7 @@ use super::admission::{LoadSample, check_second_copy};
 use super::queue::MAX_BRIEF_DELAY;
 use super::stamp::resolve_without_commit;
 use super::{IndexBacklog, PreparedWrite, WritePath};
+use crate::store::disk_space::WriteClass;
 use crate::{Worker, WriteCallback};
 
 impl WritePath<'_> {
@@ -32,13 +33,17 @@ impl WritePath<'_> {
             });
         }
         let (settings, durability) = (&self.config.settings, write.request.options.durability);
-        let own_backlog = IndexBacklog::measure(&snapshot, settings);
+        let has_content = write.get_class(&snapshot.control) == WriteClass::Content;
+        let garbage_backlog =
+            if has_content { self.environment.get_garbage_backlog() } else { 0.0 };
+        let own_backlog =
+            IndexBacklog::measure(&snapshot, settings).include_garbage(garbage_backlog);
         let is_queued = self.core.update(|core, now| {
             let load = LoadSample {
                 stall: self.core.stalls.check_not_stalled(now),
                 memory_pressure: self.environment.get_memory_pressure(),
                 own_backlog,
-                peer_backlog: core.replicator.find_limiting_backlog(),
+                peer_backlog: core.replicator.find_limiting_backlog(has_content),
                 second_copy: check_second_copy(&core.replicator, durability),
                 has_peer_space: core.replicator.has_space_for_second_copy(durability),
                 queue: core.committer.measure_queue(&write, settings.write_queue_bytes),

@@ -92,6 +92,9 @@ impl Replicator {
             is_apply_bound: receiver.is_apply_bound(),
             admissible_bytes: self.backpressure.get_announced_space(),
             index_backlog_percent: self.get_index_backlog_percent(),
+            removal_backlog_percent: self
+                .backpressure
+                .get_removal_backlog_percent(table, self.clocks.get_monotonic_time()),
             blocked_duration: self
                 .readiness
                 .staleness

@@ -37,13 +37,28 @@ impl Replicator {
     }
 
     /// Call before each commit, and periodically from the commit thread while there is none.
-    pub fn set_index_backlog(&mut self, backlog: f64, has_failed_flush: bool, now: Duration) {
-        self.backpressure.set_index_backlog(backlog, has_failed_flush, now, &mut self.effects);
+    pub fn set_index_backlog(
+        &mut self,
+        backlog: f64,
+        garbage_backlog: f64,
+        has_failed_flush: bool,
+        now: Duration,
+    ) {
+        self.backpressure.set_index_backlog(
+            backlog,
+            garbage_backlog,
+            has_failed_flush,
+            now,
+            &mut self.effects,
+        );
     }
 
-    /// See `ClusterBacklogs::find_limiting_backlog`.
-    pub fn find_limiting_backlog(&self) -> Option<(ReplicaName, f64)> {
-        self.compare_backlogs().find_limiting_backlog()
+    /// See `ClusterBacklogs::find_limiting_backlog`. Garbage limits only a write that `has_content`.
+    pub fn find_limiting_backlog(&self, has_content: bool) -> Option<(ReplicaName, f64)> {
+        let (state, now) = (self.get_announced_state(), self.clocks.get_monotonic_time());
+        self.backpressure
+            .compare_backlogs(state, &self.table, has_content, now)
+            .find_limiting_backlog()
     }
 
     /// See `backpressure::lacks_only_writes_in_flight`.
@@ -67,7 +82,7 @@ impl Replicator {
 
     pub(super) fn compare_backlogs(&self) -> ClusterBacklogs<'_> {
         let now = self.clocks.get_monotonic_time();
-        self.backpressure.compare_backlogs(self.get_announced_state(), &self.table, now)
+        self.backpressure.compare_backlogs(self.get_announced_state(), &self.table, true, now)
     }
 }
 
