@@ -101,7 +101,7 @@ pub struct Progress {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct IndexStatus {
-    /// How far flushing and merging are behind. At 1.0 writes are refused.
+    /// How far flushing, merging or the compaction of the log is behind. At 1.0 writes are refused.
     pub backlog: f64,
     pub unflushed_bytes: u64,
     pub run_count: usize,

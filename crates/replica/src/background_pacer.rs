@@ -11,8 +11,17 @@ use crate::Host;
 const PAUSE_PER_CONGESTED_TIME: u32 = 8;
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 
-/// Invariant: a worker never pauses unless requests were late during its last step, and it always
-/// gets a ninth of the time. The next maintenance interval wakes it after a pause.
+/// From this backlog on, a worker makes no pause. It is below every threshold that slows small
+/// writes or replays, so those wait only for a worker that runs at its full speed.
+pub(crate) const FULL_SPEED_BACKLOG: f64 = 0.5;
+
+/// Returns the factor for the pauses of a worker with `backlog`, on the scale of `IndexBacklog`.
+pub(crate) fn compute_pause_factor(backlog: f64) -> f64 {
+    (1.0 - backlog / FULL_SPEED_BACKLOG).max(0.0)
+}
+
+/// Invariant: a worker never pauses unless requests were late during its last step, and then for at
+/// most `MAX_PAUSE`. The next maintenance interval wakes it after a pause.
 #[derive(Default)]
 pub(crate) struct BackgroundPacer {
     /// The monotonic time at which the last step ended, and the full pause after it.
@@ -20,8 +29,8 @@ pub(crate) struct BackgroundPacer {
 }
 
 impl BackgroundPacer {
-    /// Returns the result of `step`, or `None` during a pause. The caller's backlog shortens the
-    /// pause by `pause_factor`, from 1 to 0.
+    /// Returns the result of `step`, or `None` during a pause. `pause_factor` is the result of
+    /// `compute_pause_factor`.
     pub fn run_step<T>(
         &self,
         host: &dyn Host,

@@ -10,11 +10,8 @@ use recallstore_storage::LogReader;
 
 use super::schedule::find_rewritable_end;
 use crate::Settings;
+use crate::background_pacer::{FULL_SPEED_BACKLOG, compute_pause_factor};
 use crate::store::snapshot::Snapshot;
-
-/// From this backlog on, compaction makes no pause. It is below every threshold that slows small
-/// writes or replays, so those wait only for a compactor that works at its full speed.
-const FULL_SPEED_BACKLOG: f64 = 0.5;
 
 /// The totals of the log at one moment.
 #[derive(Clone, Copy)]
@@ -66,7 +63,8 @@ fn count_freed_bytes(log: &LogReader) -> u64 {
 pub(super) struct GarbageDebt {
     /// The debt at an earlier sample. `None` until the first sample.
     base: Option<(LogSample, u64)>,
-    /// The end of the log at the last measurement, and the part of that backlog above 1.
+    /// The end of the log at the last measurement, and the part of that backlog above
+    /// `FULL_SPEED_BACKLOG`.
     overshoot: Option<(LogPosition, f64)>,
 }
 
@@ -88,8 +86,9 @@ impl GarbageDebt {
     /// Returns the debt beyond the garbage budget, as a fraction of its limit. That limit is the
     /// size of the remaining log, or the `free_bytes` that it leaves if those are fewer.
     ///
-    /// Only appended bytes raise the backlog above 1. However suddenly the log ages or the disk
-    /// fills, the writes that peers have already accepted thus find the space that is kept for them.
+    /// Only appended bytes raise the backlog above `FULL_SPEED_BACKLOG`. However suddenly the log
+    /// ages or the disk fills, replays thus pause before writes are refused, and those are refused
+    /// before the writes of peers must wait.
     pub fn compute_backlog(
         &mut self,
         sample: LogSample,
@@ -105,12 +104,12 @@ impl GarbageDebt {
         let max_overshoot = self.overshoot.map_or(0.0, |(end, overshoot)| {
             overshoot + sample.end.0.saturating_sub(end.0) as f64 / limit_bytes
         });
-        let backlog = (excess_bytes as f64 / limit_bytes).min(1.0 + max_overshoot);
-        self.overshoot = Some((sample.end, (backlog - 1.0).max(0.0)));
+        let backlog = (excess_bytes as f64 / limit_bytes).min(FULL_SPEED_BACKLOG + max_overshoot);
+        self.overshoot = Some((sample.end, (backlog - FULL_SPEED_BACKLOG).max(0.0)));
         GarbageBacklog((100.0 * backlog).floor() / 100.0)
     }
 
-    /// Makes the next backlog at most 1. Call it while the backlog refuses no write.
+    /// Makes the next backlog at most `FULL_SPEED_BACKLOG`. Call it while it limits no write.
     pub fn clear_overshoot(&mut self) {
         self.overshoot = None;
     }
@@ -126,9 +125,8 @@ impl GarbageDebt {
 pub(super) struct GarbageBacklog(pub f64);
 
 impl GarbageBacklog {
-    /// Returns the factor for all pauses of compaction: 1 without a backlog, and 0 at full speed.
     pub fn compute_pause_factor(self) -> f64 {
-        (1.0 - self.0 / FULL_SPEED_BACKLOG).max(0.0)
+        compute_pause_factor(self.0)
     }
 
     pub fn requires_full_speed(self) -> bool {

@@ -79,7 +79,7 @@ impl Replica {
                 Ok(check_result(self.lsm.flush_memtable()))
             }
             Worker::Merge => Ok(check_result(self.lsm.merge_row_runs(None))
-                | check_result(self.lsm.merge_index_runs(None))),
+                | check_result(self.lsm.merge_due_index_runs())),
             Worker::Rebuild => Ok(check_result(self.lsm.rebuild_corrupt_rows())
                 | check_result(self.lsm.rebuild_index_piece())),
             Worker::Compact => self.compactor.run_step(self, self.may_compact()),
