@@ -28,6 +28,17 @@ impl SplitPlans {
         Self(plans)
     }
 
+    /// Adds the activations in `other` of the splits that led to `stored_id`, and returns whether
+    /// one was new.
+    pub fn add_finished_splits(&mut self, other: &Self, stored_id: ShardId) -> bool {
+        let is_new = |id: &ShardId| {
+            other.find_activation(*id).is_some() && self.find_activation(*id).is_none()
+        };
+        let new_ids = stored_id.ancestors().filter(is_new).collect_vec();
+        self.0.extend(new_ids.iter().map(|id| (*id, other.0[id].clone())));
+        !new_ids.is_empty()
+    }
+
     pub fn find_record(&self, parent_id: ShardId) -> Option<&SplitRecord> {
         self.0.get(&parent_id)
     }

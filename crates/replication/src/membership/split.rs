@@ -48,7 +48,9 @@ pub(crate) struct SplitState {
     served_id: ShardId,
     /// It can be a descendant of the stored shard if the disk is older than the configuration.
     configured_id: ShardId,
-    plans: Arc<SplitPlans>,
+    logged_plans: Arc<SplitPlans>,
+    /// `logged_plans`, and the activations of finished splits that corruption keeps out of the log.
+    plans: SplitPlans,
     /// `None` without a plan, and while this replica blocks the barrier.
     report: Option<SplitReport>,
     cut: Option<Cut>,
@@ -130,7 +132,19 @@ impl SplitState {
             is_activation: record.is_activation,
         });
         effects.invalidate_view_if(std::mem::replace(&mut self.report, report) != report);
-        !Arc::ptr_eq(&std::mem::replace(&mut self.plans, plans.clone()), plans)
+        let is_new = !Arc::ptr_eq(&std::mem::replace(&mut self.logged_plans, plans.clone()), plans);
+        if is_new {
+            let previous = std::mem::replace(&mut self.plans, SplitPlans::clone(plans));
+            self.plans.add_finished_splits(&previous, self.stored_shard.id);
+        }
+        is_new
+    }
+
+    /// Takes from `plans` only the splits that the stored shard proves to have finished. Returns
+    /// whether one was new, in which case the caller must call `assign_members`.
+    #[must_use]
+    pub fn add_finished_splits(&mut self, plans: &SplitPlans) -> bool {
+        self.plans.add_finished_splits(plans, self.stored_shard.id)
     }
 
     /// Derives the served shard, and returns the peers that belong to other children of finished splits.

@@ -170,6 +170,14 @@ impl Replicator {
         }
     }
 
+    /// Applies the finished splits among `plans`, whose entries wait in salvage files. Their commit
+    /// can need a loss decision, and thus a link to each member of the stored shard and to no other.
+    pub fn apply_salvaged_splits(&mut self, plans: &SplitPlans) {
+        if self.split.add_finished_splits(plans) {
+            self.assign_members();
+        }
+    }
+
     /// Call periodically while the stored shard has a plan, and while `has_assigned_shard`.
     pub fn poll_split_step(&mut self) -> Option<SplitStep> {
         let Some(assigned) = self.split.get_assigned_shard() else {

@@ -199,6 +199,10 @@ impl Replicator {
         self.receiver.get_accepted_sequence(origin, &self.table)
     }
 
+    pub fn is_entry_in_transit(&self, origin: Incarnation, sequence: Sequence) -> bool {
+        self.sender.is_entry_in_transit(origin, sequence, &self.table)
+    }
+
     pub fn list_queued_entries(&self) -> Dependencies {
         self.receiver.list_queued_entries()
     }

@@ -152,6 +152,18 @@ impl Sender {
             .collect()
     }
 
+    /// Whether a stream has sent the entry `sequence` of `origin` to a peer that has not reported it.
+    pub fn is_entry_in_transit(
+        &self,
+        origin: Incarnation,
+        sequence: Sequence,
+        table: &ReplicaTable,
+    ) -> bool {
+        (table.iter_peers().filter(|peer| !peer.durable.contains(origin, sequence)))
+            .filter_map(|peer| self.streams.get(&(peer.link()?, origin)))
+            .any(|outbound| outbound.get_sent_sequence() >= sequence)
+    }
+
     pub fn send_frames(&mut self, table: &ReplicaTable, now: Duration, effects: &mut Effects) {
         // The batches of all streams are due together, so that one wake-up sends them.
         let next_batch_at = find_next_period(now, self.settings.batch_interval);

@@ -14,6 +14,8 @@ pub struct Losses {
     pub unreadable: BTreeSet<EntryId>,
     /// The entries that a replica has given up. Other checkers accept any skip for them.
     pub abandoned: BTreeSet<EntryId>,
+    /// The abandoned entries that a loss record names.
+    pub(in crate::checkers) declared: BTreeSet<EntryId>,
     /// What the skips of the abandoned entries depend on.
     pub(super) dependencies: Dependencies,
     /// The abandoned entries that a repair has written again.
