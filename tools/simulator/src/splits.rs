@@ -148,7 +148,7 @@ impl Simulation {
     }
 
     /// Does periodically what the manual asks of an operator during and after a split.
-    pub(crate) fn supervise_splits(&mut self) {
+    pub fn supervise_splits(&mut self) {
         if !self.is_fault_phase || self.rng.draw_percent(20) {
             self.fill_vacancy();
         }
@@ -175,18 +175,25 @@ impl Simulation {
     /// Returns the shard and the region of a member that the shard of `node` lacks.
     fn find_vacancy(&self, node: usize) -> Option<(ShardId, String)> {
         let state = self.get_process(node).replica.load_shard_state();
-        let (shard, region) = (&self.nodes[node].shard, &self.nodes[node].member.region);
-        if state.served() != shard {
+        let (shard, region) = (state.served(), &self.nodes[node].member.region);
+        let is_related = |other: &usize| self.nodes[*other].shard.id.is_related_to(shard.id);
+        let related = Vec::from_iter(self.list_nodes().filter(is_related));
+        // The model keeps an activation whose only copy was lost, but its split is proposed again.
+        let serves_shard = |other: &usize| {
+            self.is_responsive(*other)
+                && self.get_process(*other).replica.load_shard_state().served() == shard
+        };
+        if *shard != self.nodes[node].shard && !related.iter().all(serves_shard) {
             return None;
         }
-        let staying = self.list_shard_nodes(node).filter(|other| !self.nodes[*other].is_departing);
-        let members = Vec::from_iter(staying.map(|other| &self.nodes[other].member));
+        let machines = related.iter().map(|other| &self.nodes[*other]);
+        let staying = machines.clone().filter(|other| !other.is_departing);
+        let members = Vec::from_iter(staying.map(|other| &other.member));
         let Some(plan) = state.find_plan(shard.id) else {
             return (members.len() < MIN_SHARD_MEMBER_COUNT).then(|| (shard.id, region.clone()));
         };
         // No member can drain before the detach, so the departing ones count for the barrier.
-        let all =
-            Vec::from_iter(self.list_shard_nodes(node).map(|other| &self.nodes[other].member));
+        let all = Vec::from_iter(machines.map(|other| &other.member));
         let children = plan.to_children();
         let mut cases = children.iter().flat_map(|child| [(child, &members), (child, &all)]);
         cases.find_map(|(child, members)| {

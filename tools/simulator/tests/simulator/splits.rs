@@ -349,9 +349,9 @@ fn a_region_that_took_writes_on_snapshots_from_before_the_split_stops_and_keeps_
     }
 }
 
-/// The replica took the sibling's members for its own, and waited for their answers.
-#[test]
-fn a_loss_does_not_wait_for_the_sibling_if_the_activation_is_salvaged() {
+/// Returns a split cluster in which node 0 has the activation only in a salvage file, and node 2
+/// has an empty disk.
+fn start_with_salvaged_activation() -> Simulation {
     let mut cluster = start_cluster(&[4]);
     // Any member can write the activation, so each origin loses an earlier entry.
     let ids = [0, 1, 2, 3].map(|node| {
@@ -368,8 +368,54 @@ fn a_loss_does_not_wait_for_the_sibling_if_the_activation_is_salvaged() {
     cluster.crash_process(0, Crash::Kill);
     cluster.restore_directories(0, &Image::default(), &[Directory::Rows, Directory::Index]);
     cluster.start_process(0);
+    cluster
+}
+
+/// The replica took the sibling's members for its own, and waited for their answers.
+#[test]
+fn a_loss_does_not_wait_for_the_sibling_if_the_activation_is_salvaged() {
+    let mut cluster = start_with_salvaged_activation();
     cluster.check_recovery();
     assert_eq!(cluster.get_replica(2).get_status().lost_entry_count, 4);
+}
+
+/// The configuration of node 2 still has `s`, and only a member of the sibling could correct that.
+#[test]
+fn a_salvaged_activation_tells_an_empty_disk_its_shard() {
+    let mut cluster = start_with_salvaged_activation();
+    [1, 3].into_iter().for_each(|node| cluster.crash_process(node, Crash::Kill));
+    cluster.wait_for_convergence();
+    assert_eq!(cluster.get_replica(2).get_status().lost_entry_count, 4);
+}
+
+/// The simulated operator took the lost activation for a finished one, and added no member.
+#[test]
+fn the_operator_fills_a_child_whose_activation_was_lost() {
+    let mut cluster = start_cluster(&[4]);
+    cluster.send_split_request(0, ShardId::ROOT, &build_request("m"));
+    let find_activated = |cluster: &Simulation| {
+        (0..4).find(|node| get_phase(cluster, *node) == Some(SplitPhase::Activated))
+    };
+    while find_activated(&cluster).is_none() {
+        cluster.run_for(Duration::from_micros(1));
+    }
+    let writer = find_activated(&cluster).unwrap();
+    (0..4).for_each(|node| cluster.crash_process(node, Crash::PowerLoss));
+    cluster.replace_disk(writer);
+    let (dead, coordinator) = (writer ^ 1, writer ^ 2);
+    (0..4).for_each(|node| cluster.start_process(node));
+    cluster.starve_worker(dead, Worker::Commit, UNTIL_HEALED);
+    assert!(
+        cluster.run_until(15 * SECOND, |cluster| cluster
+            .get_replica(coordinator)
+            .check_ready()
+            .is_ok())
+    );
+    cluster.retire_node(dead);
+    assert_eq!(get_phase(&cluster, coordinator), Some(SplitPhase::Proposed));
+    cluster.repeat_until_acknowledged(MemberRequest::Force, dead);
+    cluster.supervise_splits();
+    cluster.check_recovery();
 }
 
 /// A flush had ended within the last segment to clean, and only further writes caused the next one.
