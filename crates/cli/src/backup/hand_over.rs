@@ -18,6 +18,7 @@ use recallstore_server::generate_random_bytes;
 
 use super::archive::{ArchiveKind, ArchiveReader};
 use super::read_backup;
+use super::set::BackupSet;
 use crate::output::print_diagnostic;
 
 const MAX_LISTED_MEMORY_COUNT: usize = 20;
@@ -75,8 +76,10 @@ impl HandOver {
         current: &BackupSource,
         scratch_directory: &Path,
     ) -> Result<Self> {
+        let find_file = |path: &PathBuf| BackupSet::find_file(path, current.shard_id);
+        let paths = &paths.iter().map(find_file).collect::<Result<Vec<_>>>()?;
         let mut this = Self {
-            paths: paths.to_vec(),
+            paths: paths.clone(),
             shard: current.to_shard(),
             clean_time: current.clean_time,
             watermark: VersionVector::from(&current.watermark),

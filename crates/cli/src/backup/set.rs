@@ -67,6 +67,14 @@ impl BackupSet {
         Ok(Self { backups, source: first_source.expect("a map has a shard") })
     }
 
+    /// Returns the file of `shard_id` or of its ancestor if `path` is a directory, and otherwise `path`.
+    pub fn find_file(path: &Path, shard_id: ShardId) -> Result<PathBuf> {
+        if !path.is_dir() {
+            return Ok(path.to_owned());
+        }
+        Ok(Self::open(path)?.find_backup(shard_id)?.path.clone())
+    }
+
     /// Returns the backup of `shard_id` or of its ancestor.
     pub fn find_backup(&self, shard_id: ShardId) -> Result<&ShardBackup> {
         let is_included = |id: ShardId| id == shard_id || id.is_ancestor_of(shard_id);

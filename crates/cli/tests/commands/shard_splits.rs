@@ -259,3 +259,44 @@ fn a_disk_from_before_a_split_hands_its_writes_over_to_both_children() {
     assert_eq!(count_secrets(&holders[0]), 0);
     run("audit --cluster").expect_success();
 }
+
+/// The old disk belongs to `s00` in the shard map, but also holds the only copy of a write of `s01`.
+#[test]
+fn a_disk_from_before_a_split_hands_its_writes_over_in_a_cluster_with_several_shards() {
+    let cluster = configure_parent().with_shard_boundaries(&["zz"]).start().unwrap();
+    let run = |line: &str| run_line(&cluster, cluster.directory(), line);
+    let [holders, others] =
+        [["r1-1", "r1-3"], ["r1-5", "r1-7"]].map(|names| names.map(|name| &cluster[name]));
+    others.iter().for_each(|replica| replica.kill());
+    let url = format!("--url {}", holders[0].url);
+    run(&format!("add ada text --id lower {url}")).expect_success();
+    run(&format!("add zoe text --id upper {url}")).expect_success();
+    holders.iter().for_each(|replica| replica.kill());
+    let [data, snapshot] = ["data", "snapshot"].map(|name| holders[0].directory.join(name));
+    fs::rename(&data, &snapshot).unwrap();
+    holders[1].wipe_data();
+    holders.iter().chain(&others).for_each(|replica| replica.start());
+    holders.iter().chain(&others).for_each(|replica| replica.wait_until_ready());
+    run_split(&cluster, "shard split s0 --at m --wait").expect_success();
+    run("backup create current").expect_success();
+
+    holders[0].kill();
+    holders[0].wipe_data();
+    fs::rename(&snapshot, &data).unwrap();
+    holders[0].start();
+    wait_until("the refusal", || holders[0].read_output().contains("older than a split"));
+    run(&format!("backup create old --allow-stale {url}")).expect_success();
+    for replica in holders {
+        replica.kill();
+        replica.wipe_data();
+        let config = replica.directory.join("replica.toml");
+        run(&format!("restore replica current --config {} --hand-over old", config.display()))
+            .expect_success();
+        replica.start();
+    }
+    for (restored, other) in holders.into_iter().zip(others) {
+        restored.wait_until_ready();
+        assert_converged(&[restored, other], 1);
+    }
+    assert_eq!(list_ids(&cluster, cluster.directory()), ["lower", "upper"]);
+}
