@@ -127,6 +127,15 @@ root key so that `backup export-deletions` has it.
 A name that is not verified was read from corrupt bytes, and can be slightly wrong. An unknown
 write can be any of the above. docs/runbooks.md#lost-entries has the steps.";
 
+pub const KEYS_CREATE: &str = "\
+End a prefix with a separator, because acme also covers acme2. An admin key can create, list and
+revoke only keys whose scope is within its own.
+
+--rate-limit also allows a burst of that many requests. Further ones get 429 rate_limited.
+
+A command with --idempotency-key cannot be repeated after the token key or the root key has been
+replaced. Find its key in `keys list`, revoke it, and create another.";
+
 pub const TOP: &str = "\
 A slow request's time is divided among these phases:
   processing   It ran, or waited for a CPU.

@@ -45,10 +45,13 @@ def test_every_alert_is_tested_and_documented():
 
 
 def test_every_linked_runbook_exists():
-    headings = re.findall(r"^## (.+)", (ROOT / "docs/runbooks.md").read_text(), re.MULTILINE)
-    anchors = re.findall(r"runbooks\.md#(\S+)", (ROOT / "deploy/prometheus/alerts.yml").read_text())
-    assert anchors
-    assert set(anchors) <= {heading.lower().replace(" ", "-") for heading in headings}
+    links = re.findall(
+        r"(docs/\w+\.md)#([\w-]+)", (ROOT / "deploy/prometheus/alerts.yml").read_text()
+    )
+    assert links
+    for path, anchor in links:
+        headings = re.findall(r"^## (.+)", (ROOT / path).read_text(), re.MULTILINE)
+        assert anchor in {heading.lower().replace(" ", "-") for heading in headings}, path
 
 
 def test_errors_just_before_a_stop_fire_no_alert_about_requests(tmp_path):
