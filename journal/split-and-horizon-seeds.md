@@ -125,7 +125,7 @@ I2 accepts such an entry if its disk was destroyed, but not if its origin was re
 ## 40,000 seeds on one commit
 
 On 3dd7ccfd, 20,000 seeds from 17,100,000 (splits) and 20,000 from 1,017,100,000 (splits and dropped tombstones) ran to their end, in about ten minutes. Four failed, so neither series is clean. No checker found a revived memory or a wrong ranking.
-None of the four is diagnosed, and none has a scenario yet.
+[The seeds of the release](release-seeds.md) has their causes.
 
 | Seed | Message | What its log shows |
 |---|---|---|

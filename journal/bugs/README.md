@@ -162,6 +162,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A lost delete made its data readable, and a lost revocation its key valid](lost-removal-was-undone.md)
 - [A lost write did not return after the loss of its successor](lost-successor-prevented-recovery.md)
 - [A lost put did not return after the loss of a later update](lost-update-prevented-recovery.md)
+- [A write was both acknowledged and declared lost](lost-write-acknowledged.md)
 - [One memory with many patched keys broke all backups](many-patched-keys-broke-backups.md)
 - [The MCP server dropped unread responses after the end of its input](mcp-dropped-unread-responses.md)
 - [An MCP call got an empty result, or none](mcp-empty-or-missing-result.md)
@@ -252,6 +253,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [The waiting requests of a revoked key reached later writes](revoked-key-reached-later-writes.md)
 - [Rotations broke running clients](rotations-broke-running-clients.md)
 - [A salvage file kept deleted content while a member was down](salvage-file-kept-deleted-content.md)
+- [A shard stayed unready while its activation was in a salvage file](salvaged-activation-hid-shard.md)
 - [A repair waited forever for a removed member](salvaged-removal-after-zeros.md)
 - [A scoped admin was told that its key did not exist](scoped-revocation-got-false-404.md)
 - [`Recall-Shard` named the child for an answer of its parent](shard-header-named-the-child.md)

@@ -6,7 +6,7 @@
 
 **Cause.** Recovery had moved the activation into a salvage file, behind the lost entry. The configuration still listed the parent's members, so the loss waited for the answers of replicas that never link.
 
-**Fix.** A search for a copy omits the members that a salvaged activation assigns to another shard, as it omits salvaged removals.
+**Fix.** A search for a copy omits the members that a salvaged activation assigns to another shard, as it omits salvaged removals. [A later fix](salvaged-activation-hid-shard.md) applies that activation in the protocol instead.
 
 **Rejected.** Dropping a member whose hello names the sibling needs that sibling to be up. It would also let two empty disks of a child count as all members.
 
