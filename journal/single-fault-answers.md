@@ -1,8 +1,8 @@
 # Wrong answers that need at most one fault
 
-Release 0.4.0 listed several wrong results under default settings with plain use or one fault. This entry records two failed attempts at them, and the state of each.
+Release 0.4.0 listed several wrong results under default settings with plain use or one fault. This entry records three failed attempts at them, and the state of each.
 
-## Two attempts that failed
+## Three attempts that failed
 
 The patches are in `experiments/open-faults/`.
 
@@ -12,6 +12,21 @@ The argument needs an id from an earlier release. An option for ids of a new kin
 
 **Concurrent imports mix.** `protect-imported-metadata.patch` lets an update of the embedding raise the imported metadata with the text. The memory then had the text and the metadata of one import, but the conflict report named the live metadata as lost. The rules find the surviving import from the last update, except for the text. Three simulator scenarios failed too, but the patch changes the simulator's model only in part, so that proves nothing.
 It exchanged one wrong answer for another, so it was not kept. [A rank for the whole import](bugs/concurrent-imports-mixed.md) has fixed this since.
+
+**mem0's entity name after deletes on both sides of a partition.** `record-for-each-link.patch` stores each link as an entity record of its own, and a search joins the records of one name, so that mem0's weights stay. Each side then deletes its own record, and the expected-failure test passes.
+`measure_entity_links.py` gave one user memories with three of 150 names each. Both versions ran at the same time on a loaded machine, and each figure is the median of 15 calls.
+
+| 600 memories, two runs | One record for each name | One for each link |
+|---|---:|---:|
+| Entity records, each with a vector | 145 | 1,708 |
+| The client's CPU for an add, ms | 28; 21 | 31; 79 |
+| For a search | 21; 15 | 59; 72 |
+| For a delete | 21; 13 | 27; 58 |
+| Adding 2,400 memories, and the samples | Finished, with searches of 37 ms | Stopped after 420 s |
+
+mem0 lists all of a user's entities for each add and delete, and stops at 10,000. With a record for each link, that cost follows the memories instead of the names. From about 3,500 such memories on, a delete would no longer find its links, and would leave names stored **without any fault.**
+A filter on the memory's id could repair that, but not the cost of adds and searches. Every user would pay three to five times for each search, to remove a name that no call returns and that the user's next call deletes. So it was not kept.
+The scores of the two versions differed in the last results of 2 of 15 searches, as did those of two runs of one version, probably through ties among mem0's random ids.
 
 ## State
 
@@ -32,7 +47,7 @@ Each test below ran on real processes, and is in `tools/regressions/`.
 | An add and an import of one id mix | [Fixed](import-generations.md) | `test_import_reports.py` |
 | Two imports of one id mix, or lose to each other | [Fixed](bugs/concurrent-imports-mixed.md), as are [their reports](bugs/imports-lose-to-each-other.md) | `test_import_reports.py` |
 | An import duplicates a line without an id | **Open,** after three attempts and with the checked argument above. That argument covers only a cut-off region. A connected replica could look for the other notations of a line, but a line with n whole numbers has 2^n. | `test_import_lines.py`, expected to fail |
-| mem0 keeps a deleted entity's name | [Fixed](bugs/mem0-kept-entity-after-concurrent-deletes.md) between connected regions. **Open** after deletes on both sides of a partition, where no call returns the name, but it stays stored until that user's next call. Only a record for each link would avoid that, and was not built. | `test_mem0_concurrency.py`, with one expected failure |
+| mem0 keeps a deleted entity's name | [Fixed](bugs/mem0-kept-entity-after-concurrent-deletes.md) between connected regions. **Open** after deletes on both sides of a partition, where no call returns the name, but it stays stored until that user's next call. A record for each link avoids that, but costs too much, as measured above. | `test_mem0_concurrency.py`, with one expected failure |
 | mem0 drops a link | [Fixed](bugs/mem0-entity-links.md) | `test_mem0_concurrency.py` |
 | A LangGraph put resets `created_at` | Fixed | `test_connector_reads.py` |
 | A LangChain search raises without cause | Fixed | `test_connector_reads.py` |
