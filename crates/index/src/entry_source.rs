@@ -1,6 +1,6 @@
 //! The log and the rows, as far as the index reads them.
 
-use recallstore_model::{LogLocation, LogPosition, OwnedEntry, Timestamp};
+use recallstore_model::{Generation, LogLocation, LogPosition, OwnedEntry, Timestamp};
 use recallstore_storage::{ExecutionMode, LogRange, StorageResult};
 
 /// The most entries that are read together. It bounds their memory at about 20 MB.
@@ -39,7 +39,7 @@ pub struct TombstoneLookup<'a> {
     pub id: &'a str,
     pub range: LogRange,
     /// An entry of a lower generation is not selected.
-    pub min_generation: Timestamp,
+    pub min_generation: Generation,
     /// If set, the entries with an earlier creation are selected too.
     pub erase: Option<Timestamp>,
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Dependencies, Entry, Incarnation, SYSTEM_ASSISTANT, Sequence, Timestamp, VersionVector,
+    Anchor, Dependencies, Entry, Incarnation, SYSTEM_ASSISTANT, Sequence, Timestamp, VersionVector,
     hash_parts,
 };
 
@@ -21,6 +21,8 @@ const MAX_RECORD_ORIGIN_COUNT: usize = 1024;
 /// The content of a checkpoint's entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointRecord {
+    /// One more than that of the previous checkpoint, which every member held by then.
+    pub number: u64,
     /// A whole second, above the time of every earlier checkpoint.
     pub time: Timestamp,
     /// Identifies the processes whose disks were verified.
@@ -29,8 +31,8 @@ pub struct CheckpointRecord {
     pub cluster_uptime: Duration,
     /// The time of an earlier checkpoint, or zero.
     pub horizon: Timestamp,
-    /// The least timestamp of an add or import whose generation counts from `horizon`.
-    pub effective_at: Timestamp,
+    /// The version time at which the record was written.
+    pub logged_at: Timestamp,
     /// What every member held and the cuts of the earlier checkpoints lack.
     pub cut_changes: Vec<(Incarnation, Sequence)>,
 }
@@ -113,12 +115,19 @@ impl CheckpointTable {
         self.iter_horizons().next().map_or(Timestamp(0), |latest| latest.record.horizon)
     }
 
-    /// Returns the horizon from which the generation of an add or import with `timestamp` counts. That
-    /// write then beats every tombstone which some replica may have dropped, on all replicas.
+    /// Returns the anchor of a new add or import. That write then beats every tombstone which this
+    /// replica may have dropped, on all replicas.
+    pub fn get_anchor(&self) -> Anchor {
+        let checkpoint_number =
+            self.iter_checkpoints().next().map_or(0, |latest| latest.record.number);
+        Anchor { horizon: self.get_horizon(), checkpoint_number }
+    }
+
+    /// Returns the greatest horizon that was logged by `timestamp`, or zero.
     pub fn get_horizon_at(&self, timestamp: Timestamp) -> Timestamp {
         let mut records = self.iter_horizons().map(|checkpoint| &checkpoint.record);
         records
-            .find(|record| record.effective_at <= timestamp)
+            .find(|record| record.logged_at <= timestamp)
             .map_or(Timestamp(0), |record| record.horizon)
     }
 
@@ -146,9 +155,9 @@ impl CheckpointTable {
     }
 
     fn insert_checkpoint(&mut self, checkpoint: Checkpoint) {
-        let CheckpointRecord { time, horizon, effective_at, .. } = checkpoint.record;
+        let CheckpointRecord { time, horizon, logged_at, .. } = checkpoint.record;
         let is_first = |other: &Checkpoint| {
-            (effective_at, checkpoint.entry_id) < (other.record.effective_at, other.entry_id)
+            (logged_at, checkpoint.entry_id) < (other.record.logged_at, other.entry_id)
         };
         if horizon > Timestamp(0) && self.by_horizon.get(&horizon).is_none_or(is_first) {
             self.by_horizon.insert(horizon, checkpoint.clone());

@@ -5,7 +5,7 @@ use std::fmt;
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::{Incarnation, Sequence, Timestamp, VectorId};
+use crate::{Generation, Incarnation, Sequence, Timestamp, VectorId};
 
 /// Total order of one memory's entries.
 ///
@@ -13,38 +13,16 @@ use crate::{Incarnation, Sequence, Timestamp, VectorId};
 /// (the generation that it read, t) for an update. An add or import has an initial generation and
 /// the revision !t, which is negative as a signed number, so the earliest attempt is the greatest.
 /// An add of format 1 has (0, 0).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Version {
-    pub generation: Timestamp,
+    pub generation: Generation,
     pub revision: Timestamp,
     pub incarnation: Incarnation,
     pub sequence: Sequence,
 }
 
 impl Version {
-    /// The generation of an import, and of an add before disk format 5, counted from the horizon.
-    pub const IMPORT_GENERATION: Timestamp = Timestamp(0);
-    /// The same for an add. It is above those that repairs of an import start, 1 ns apart.
-    pub const ADD_GENERATION: Timestamp = Timestamp(1_000_000);
-
-    /// Whether an add or import started the generation, and not a put, a delete or a repair. A
-    /// horizon is a whole second. So can be the generation of a put or delete, which is its `creation`.
-    #[inline]
-    pub fn has_initial_generation(&self, creation: Timestamp) -> bool {
-        let horizon = self.generation.truncate_to_second();
-        [Self::IMPORT_GENERATION, Self::ADD_GENERATION]
-            .contains(&Timestamp(self.generation.0 - horizon.0))
-            && (horizon == Timestamp(0) || self.generation != creation)
-    }
-
-    /// Returns the generation in ETags and traces, where every initial one is zero. The attempts of
-    /// one add can have different initial generations.
-    #[inline]
-    pub fn get_public_generation(&self, creation: Timestamp) -> Timestamp {
-        if self.has_initial_generation(creation) { Timestamp(0) } else { self.generation }
-    }
-
     /// Returns the timestamp of the entry that has this version and `creation`.
     #[inline]
     pub fn to_timestamp(&self, creation: Timestamp) -> Timestamp {
@@ -67,7 +45,7 @@ impl Version {
     /// Whether this is an update that is later than the frame which started its generation.
     #[inline]
     pub fn is_update(&self) -> bool {
-        self.revision_time() > self.generation
+        self.generation < self.revision_time()
     }
 
     #[inline]

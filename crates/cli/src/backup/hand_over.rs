@@ -11,8 +11,9 @@ use anyhow::{Result, ensure};
 use recallstore_client::api::BackupSource;
 use recallstore_model::{
     Ancestor, CheckpointRecord, CheckpointTable, CompactedRange, Dependencies, Entries, Entry,
-    EntryDraft, EntryHistory, Fields, FrameBuilder, Incarnation, OperationKind, Origin, OwnedEntry,
-    SPLIT_ID_PREFIX, SYSTEM_ASSISTANT, Shard, Stamp, Timestamp, VectorId, Version, VersionVector,
+    EntryDraft, EntryHistory, Fields, FrameBuilder, Generation, Incarnation, OperationKind, Origin,
+    OwnedEntry, SPLIT_ID_PREFIX, SYSTEM_ASSISTANT, Shard, Stamp, Timestamp, VectorId, Version,
+    VersionVector,
 };
 use recallstore_server::generate_random_bytes;
 
@@ -27,9 +28,9 @@ const MAX_LISTED_MEMORY_COUNT: usize = 20;
 #[derive(Default)]
 struct MemoryVersions {
     /// The greatest generation among the entries that the cluster lacks.
-    old_generation: Timestamp,
+    old_generation: Generation,
     /// The greatest generation that an add or put among those entries has started.
-    created_generation: Option<Timestamp>,
+    created_generation: Option<Generation>,
     /// The greatest version in the current backup, and whether it has content.
     current: Option<(Version, bool)>,
     /// The same for the entries of the old disks that the cluster has held too.
@@ -269,11 +270,13 @@ impl HandOver {
         let creation = entry.creation();
         let initial =
             if creation == Ancestor::IMPORT.creation { Ancestor::IMPORT } else { Ancestor::ADD };
-        let ancestor =
-            Ancestor { creation, ..initial.with_horizon(self.checkpoints.get_horizon()) };
+        let ancestor = Ancestor { creation, ..initial.with_anchor(self.checkpoints.get_anchor()) };
         let (operation, timestamp) = match entry.operation() {
             OperationKind::Add => (OperationKind::Add, entry.timestamp()),
-            _ => (OperationKind::Update, entry.timestamp().max(ancestor.generation.next())),
+            _ => (
+                OperationKind::Update,
+                entry.timestamp().max(ancestor.generation.to_timestamp().next()),
+            ),
         };
         let (fields, assistant, id) =
             (Fields::from_entries([entry]), entry.assistant(), entry.id());

@@ -73,7 +73,7 @@ impl AssistantIndex {
             {
                 // A run has one record of each id.
                 let is_from_run = range.contains(slot.position) && !slot.is_merged();
-                if min_generation <= max_generation && !is_from_run {
+                if min_generation.to_lower_bound() <= max_generation && !is_from_run {
                     let id = str::from_utf8(id).expect("an id is valid UTF-8");
                     let erase = has_erased_records.then_some(self.erase);
                     lookups.push(TombstoneLookup { id, range, min_generation, erase });

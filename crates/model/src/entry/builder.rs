@@ -12,8 +12,9 @@ use super::header::{
 use super::{Dependencies, Entries, Entry, OwnedEntry};
 use crate::limits::MAX_PARENT_COUNT;
 use crate::{
-    ClusterId, Content, DateTime, FieldId, FieldRevision, FieldRevisions, Fields, Incarnation,
-    Origin, Provenance, RequestIdentity, RequestKey, Revision, Sequence, Timestamp, Version,
+    Anchor, ClusterId, Content, DateTime, FieldId, FieldRevision, FieldRevisions, Fields,
+    Generation, Incarnation, Origin, Provenance, RequestIdentity, RequestKey, Revision, Sequence,
+    Timestamp, Version,
 };
 
 /// Placeholders that `finish_frame` replaces. Neither is a valid value.
@@ -23,19 +24,18 @@ const UNDATED: DateTime = DateTime(i64::MIN);
 /// What an update inherits from the version that it read, or what an add or import starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ancestor {
-    pub generation: Timestamp,
+    pub generation: Generation,
     pub creation: Timestamp,
 }
 
 impl Ancestor {
-    pub const ADD: Self = Self { generation: Version::ADD_GENERATION, creation: UNSTAMPED };
+    pub const ADD: Self = Self { generation: Generation::ADD, creation: UNSTAMPED };
     /// An import precedes every other write of its id, and every erase of its assistant.
-    pub const IMPORT: Self =
-        Self { generation: Version::IMPORT_GENERATION, creation: Timestamp(0) };
+    pub const IMPORT: Self = Self { generation: Generation::IMPORT, creation: Timestamp(0) };
 
-    /// Raises the generation of an add or import above the tombstones before `horizon`.
-    pub fn with_horizon(self, horizon: Timestamp) -> Self {
-        Self { generation: Timestamp(horizon.0 + self.generation.0), ..self }
+    /// Raises the generation of an add or import above the tombstones before the horizon of `anchor`.
+    pub fn with_anchor(self, anchor: Anchor) -> Self {
+        Self { generation: self.generation.with_anchor(anchor), ..self }
     }
 }
 
@@ -46,8 +46,8 @@ pub struct EntryDraft<'a> {
     pub assistant: &'a str,
     pub id: &'a str,
     pub content: Content<'a>,
-    /// Used only by an update or add. `None` means that the update follows a put of the same
-    /// frame, or `Ancestor::ADD`.
+    /// Used only by an update, an add, or the delete with which a repair replaces a generation.
+    /// `None` means `Ancestor::ADD` for an add, and otherwise the entry's own timestamp.
     pub ancestor: Option<Ancestor>,
 }
 
@@ -123,16 +123,19 @@ impl FrameBuilder {
     pub fn push_entry_with_history(&mut self, draft: EntryDraft<'_>, history: &EntryHistory<'_>) {
         let EntryDraft { operation, assistant, id, content, ancestor } = draft;
         let Ancestor { generation, creation } = match (operation, ancestor) {
-            (OperationKind::Update | OperationKind::Add, Some(ancestor)) => ancestor,
+            (
+                OperationKind::Update | OperationKind::Add | OperationKind::Delete,
+                Some(ancestor),
+            ) => ancestor,
             (OperationKind::Add, None) => Ancestor::ADD,
-            _ => Ancestor { generation: UNSTAMPED, creation: UNSTAMPED },
+            _ => Ancestor { generation: UNSTAMPED.into(), creation: UNSTAMPED },
         };
         let header = Header {
             operation: operation as u8,
             flags: FLAG_FORMAT_2,
             incarnation: self.origin.incarnation,
             timestamp: history.min_timestamp,
-            generation,
+            generation: bytemuck::cast(generation),
             creation,
             request_key: self.request.map_or(RequestKey::zeroed(), |request| request.key),
             request_fingerprint: self.request.map_or(0, |request| request.fingerprint),
@@ -141,7 +144,7 @@ impl FrameBuilder {
         let parents = history.parents.iter().take(MAX_PARENT_COUNT);
         let parents = Vec::from_iter(parents.map(|(origin, sequence)| [origin.0, sequence.0]));
         let generation =
-            history.provenance.map(|each| each.replaced.generation.unwrap_or(NO_GENERATION));
+            history.provenance.map(|each| each.replaced.generation.unwrap_or(NO_GENERATION.into()));
         let no_provenance = Provenance::default();
         let provenance = history.provenance.unwrap_or(&no_provenance);
         // `finish_frame` expects the revisions first.

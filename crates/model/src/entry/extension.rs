@@ -9,8 +9,8 @@ use bytemuck::{Pod, Zeroable};
 use super::header::{FLAG_FORMAT_2, Field, WORD_BYTES};
 use super::{Entry, OperationKind};
 use crate::{
-    DateTime, Dependencies, FieldId, FieldRevision, FieldRevisions, FieldWriter, Incarnation,
-    ReplacedState, Revision, Sequence, Timestamp, Version, WriterId,
+    DateTime, Dependencies, FieldId, FieldRevision, FieldRevisions, FieldWriter, Generation,
+    Incarnation, ReplacedState, Revision, Sequence, Timestamp, Version, WriterId,
 };
 
 /// Formats 3 and 4 stored each kind after `Siblings` as an `ErasedCount` section, whose first word
@@ -145,7 +145,7 @@ impl<'a> Entry<'a> {
 
     /// Returns `None` for an older format, for a repair's entry, and for nearly every add.
     pub(crate) fn replaced_state(self) -> Option<ReplacedState> {
-        let generation = self.iter_section(SectionKind::ReplacedGeneration).next()?;
+        let generation: Generation = self.iter_section(SectionKind::ReplacedGeneration).next()?;
         let revisions =
             FieldRevisions::from_bytes(self.find_section(SectionKind::ReplacedRevisions));
         let generation = (generation != NO_GENERATION).then_some(generation);

@@ -4,7 +4,7 @@ use bytemuck::{Pod, Zeroable};
 
 use super::revisions::{Rank, find_field_source};
 use super::{FieldId, FieldRevisions, Revision, WriterId};
-use crate::{Entry, Incarnation, Sequence, Timestamp};
+use crate::{Entry, Generation, Incarnation, Sequence, Timestamp};
 
 /// Serves conflict reports, receipts and traces. A memory's state does not depend on it.
 #[derive(Clone, Debug, Default)]
@@ -30,7 +30,7 @@ impl From<ReplacedState> for Provenance {
 #[derive(Clone, Debug, Default)]
 pub struct ReplacedState {
     /// `None` if it held no entry of the memory.
-    pub generation: Option<Timestamp>,
+    pub generation: Option<Generation>,
     pub revisions: FieldRevisions<'static>,
 }
 
@@ -43,12 +43,12 @@ impl ReplacedState {
 /// Orders all values that one field of one memory has had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Position {
-    generation: Timestamp,
+    generation: Generation,
     rank: Rank,
 }
 
 impl Position {
-    pub fn new(generation: Timestamp, revisions: &FieldRevisions<'_>, field: FieldId) -> Self {
+    pub fn new(generation: Generation, revisions: &FieldRevisions<'_>, field: FieldId) -> Self {
         // An update in the batch of a put is a part of that put.
         let normalize = |revision: Revision| {
             if revision.follows_generation(generation) { revision } else { Revision::default() }
@@ -61,7 +61,7 @@ impl Position {
 
     /// Returns the time of the request that wrote the value.
     pub fn get_timestamp(self) -> Timestamp {
-        self.rank.1.timestamp.max(self.generation)
+        self.rank.1.timestamp.max(self.generation.to_timestamp())
     }
 
     /// Whether both values come from one update, which a late put can have kept in its generation.
@@ -79,7 +79,7 @@ impl Position {
         self.rank.1.is_from_import()
     }
 
-    pub fn is_imported_in(self, generation: Timestamp) -> bool {
+    pub fn is_imported_in(self, generation: Generation) -> bool {
         self.generation == generation && self.is_imported()
     }
 

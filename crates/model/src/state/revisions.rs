@@ -6,7 +6,7 @@ use bytemuck::{Pod, Zeroable};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::limits::MAX_BATCH_OPERATIONS;
-use crate::{DateTime, EntityTag, Timestamp};
+use crate::{DateTime, EntityTag, Generation, Timestamp};
 
 /// Set in the timestamp of an import for whose text an update has written an embedding. Its values
 /// then rank above those of every unprotected import, and below those of every other update.
@@ -114,7 +114,8 @@ impl Revision {
 
     /// Whether an update with this revision is later than the write that started `generation`. The
     /// revisions of imports count from their horizon, which is a whole second.
-    pub fn follows_generation(self, generation: Timestamp) -> bool {
+    pub fn follows_generation(self, generation: Generation) -> bool {
+        let generation = generation.to_timestamp();
         let start =
             if self.is_from_import() { generation.truncate_to_second() } else { Timestamp(0) };
         self.timestamp.0 > generation.0 - start.0

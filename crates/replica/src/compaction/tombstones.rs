@@ -93,9 +93,10 @@ impl Compactor {
         Ok(if self.publish_drop_point(point)? { granted } else { DropPermission::Pending })
     }
 
-    /// Until then an add can still get a generation below the horizon's deletes.
+    /// Until then a write can have a timestamp before `checkpoint`, and must name the deletes that it
+    /// replaces for the conflict reports.
     fn is_horizon_due(&self, checkpoint: &Checkpoint, time: Timestamp) -> bool {
-        time >= checkpoint.record.effective_at + self.config.settings.compute_max_backdating()
+        time >= checkpoint.record.logged_at + self.config.settings.compute_max_backdating()
     }
 
     /// Returns false while another thread does the same.

@@ -20,16 +20,13 @@ use recallstore_storage::{Marker, StorageError, StorageResult, Volume};
 
 use self::context::CheckpointContext;
 use self::measurement::{MeasurementPass, PassStatus};
+use crate::ReplicaConfig;
 use crate::store::Store;
 use crate::store::snapshot::Snapshot;
-use crate::{ReplicaConfig, Settings};
 
 const CHECKPOINTS_PER_RETENTION: u32 = 4;
 /// A result that allows no checkpoint is measured again this often, since a purge can raise it.
 const MEASUREMENTS_PER_RETENTION: u32 = 16;
-/// Lets a record reach all members before its horizon counts, so that the hedged attempts of an add
-/// get the same generation.
-const MAX_HORIZON_DELAY: Duration = Duration::from_secs(10);
 /// The time of the latest checkpoint, and the running time at which this disk first held it.
 const ARRIVAL_MARKER: Marker<2> = Marker { suffix: ".checkpoint" };
 
@@ -217,12 +214,12 @@ impl Checkpointer {
         let Some((time, process_digest, cut, max_horizon)) = result else { return };
         let mut times = table.iter_checkpoints().map(|checkpoint| checkpoint.record.time);
         let record = CheckpointRecord {
+            number: table.get_anchor().checkpoint_number + 1,
             time,
             process_digest,
             cluster_uptime,
             horizon: times.find(|time| *time <= max_horizon).unwrap_or_default(),
-            effective_at: context.read_version_clock()
-                + compute_horizon_delay(&self.config.settings),
+            logged_at: context.read_version_clock(),
             cut_changes: table.list_cut_changes(&cut),
         };
         tracing::debug!("logging a checkpoint");
@@ -241,8 +238,4 @@ impl Checkpointer {
             *time > latest_time && is_first && !self.is_logging.load(Ordering::SeqCst)
         })
     }
-}
-
-fn compute_horizon_delay(settings: &Settings) -> Duration {
-    MAX_HORIZON_DELAY.min(settings.compute_key_lifetime())
 }

@@ -26,7 +26,7 @@ impl WriteRequest {
         };
         let find_lock = |operation: &Operation| match operation {
             Operation::Update { id, precondition: Precondition::Matches(_), .. } => {
-                Some(VersionBound::new(RowKey::for_memory(&self.assistant, id), last, last))
+                Some(VersionBound::new(RowKey::for_memory(&self.assistant, id), last.into(), last))
             }
             _ => None,
         };

@@ -1,6 +1,6 @@
 //! Finds the versions that can have replaced the state which an ETag names on another member.
 
-use recallstore_model::{Dependencies, Incarnation, Sequence, Timestamp};
+use recallstore_model::{Dependencies, Generation, Incarnation, Sequence, Timestamp};
 use recallstore_storage::{ExecutionMode, LogSummary, Row, RowKey, StorageResult};
 use serde::{Deserialize, Serialize};
 
@@ -11,13 +11,13 @@ use super::ReadPath;
 pub struct VersionBound {
     /// The words of the memory's `RowKey`.
     pub key: [u64; 3],
-    generation: Timestamp,
+    generation: Generation,
     /// The time of the latest write that the state includes.
     timestamp: Timestamp,
 }
 
 impl VersionBound {
-    pub(crate) fn new(key: RowKey, generation: Timestamp, timestamp: Timestamp) -> Self {
+    pub(crate) fn new(key: RowKey, generation: Generation, timestamp: Timestamp) -> Self {
         Self { key: bytemuck::cast(key), generation, timestamp }
     }
 

@@ -62,7 +62,7 @@ pub fn check_field_writers(
         let root = provenances.find_provenance(source).and_then(|source| source.root);
         let is_writer = |record: &&Record| {
             // A late put keeps the later updates of earlier generations.
-            (record.generation == source.generation || record.order.timestamp > source.generation)
+            (record.generation == source.generation || source.generation < record.order.timestamp)
                 && has_same_value(record, source, field)
                 // The entry of a repair writes all that it restores.
                 && provenances.find_provenance(record).is_none_or(|provenance| {

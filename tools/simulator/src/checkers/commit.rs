@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use recallstore_model::{
-    DateTime, Entries, Entry, OperationKind, Timestamp, Version, VersionVector,
+    DateTime, Entries, Entry, Generation, OperationKind, Timestamp, VersionVector,
 };
 use recallstore_replica::{MemoryChanges, WriteAction};
 
-use super::{c3_delete_wins, c6_clocks, w3_atomic_batches};
+use super::{c3_delete_wins, c6_clocks, t3_repeated_adds, w3_atomic_batches};
 use crate::Simulation;
 use crate::clients::{Attempt, Write};
 use crate::host::compute_wall_time;
@@ -101,28 +101,23 @@ impl<'a> Commit<'a> {
         self.attempts.iter().all(|attempt| attempt.request.options.is_first_attempt)
     }
 
-    /// Lists the generations that the add or import `entry` can have. They count from the horizon at
-    /// the time of its key or its arrival.
-    fn list_initial_generations(&self, entry: Entry<'_>) -> Vec<Timestamp> {
+    /// Lists the generations that the add or import `entry` can have. They count from the checkpoints
+    /// that its replica held.
+    fn list_initial_generations(&self, entry: Entry<'_>) -> Vec<Generation> {
         let (model, tombstones) =
             (&self.simulation.model, &self.simulation.observations.tombstones);
         let is_import = matches!(self.write.input.action, WriteAction::Import(_));
-        let offset = if is_import { Version::IMPORT_GENERATION } else { Version::ADD_GENERATION };
-        let times = match self.write.key_timestamp.filter(|_| !is_import) {
-            Some(time) => [time; 2],
-            None => [self.window.min_time, self.window.max_time],
-        };
-        let first = tombstones.get_horizon_at(self.window.watermarks[0], times[0]);
-        let last = tombstones.get_horizon_at(self.held, times[1]);
+        let offset = if is_import { Generation::IMPORT } else { Generation::ADD };
         let held = model.find_memory(entry.assistant(), entry.id(), self.held);
         let mut generations = Vec::new();
-        for horizon in tombstones.iter_horizons().filter(|horizon| (first..=last).contains(horizon))
-        {
-            let new = Timestamp(horizon.0 + offset.0);
+        for anchor in tombstones.iter_anchors(self.window.watermarks[0], self.held) {
+            let new = offset.with_anchor(anchor);
             // T3: a repeat does not replace the memory that its replica holds.
             generations.push(match held.as_ref().map(|held| held.winner).filter(|_| !is_import) {
-                Some(held) if held.has_initial_generation() => held.generation,
-                Some(held) if held.generation < new && !tombstones.is_dropped(held) => Timestamp(0),
+                Some(held) if held.generation.is_initial() => held.generation,
+                Some(held) if held.generation < new && !tombstones.is_dropped(held) => {
+                    Generation::IMPORT
+                }
                 _ => new,
             });
         }
@@ -163,13 +158,14 @@ impl<'a> Commit<'a> {
                 require!(
                     "E5",
                     allowed.contains(&actual),
-                    "{entry:?} has generation {actual}, not one of {allowed:?}"
+                    "{entry:?} has generation {actual:?}, not one of {allowed:?}"
                 );
                 record.generation = actual;
                 if matches!(self.write.input.action, WriteAction::Import(_)) {
                     // W6: every other write and every erase follows it.
                     record.creation = Timestamp(0);
                 }
+                t3_repeated_adds::check_creation(self, &record);
             }
             let has_opaque_key = entry.request().is_some() && self.write.key_timestamp.is_none();
             if entry.operation() == OperationKind::Add

@@ -10,9 +10,7 @@
 
 mod state;
 
-use recallstore_model::{
-    CheckpointRecord, Entries, Entry, OperationKind, Timestamp, VersionVector,
-};
+use recallstore_model::{CheckpointRecord, Entries, Entry, OperationKind, VersionVector};
 
 use super::ages::has_arrived_before;
 use super::e1_retention::may_ignore_member;
@@ -90,7 +88,7 @@ pub fn check_drop(simulation: &mut Simulation, node: usize, id: EntryId) -> bool
             "node {node} dropped {record:?} before node {other} had held it for the retention"
         );
     }
-    let horizon = observations.tombstones.get_horizon_at(held, Timestamp(u64::MAX));
+    let horizon = observations.tombstones.get_anchor(held).horizon;
     for other in
         simulation.list_shard_nodes(node).filter(|other| !simulation.nodes[*other].is_departing)
     {

@@ -166,7 +166,7 @@ fn is_late_replacement(commit: &Commit<'_>, record: &Record, held: Option<&Recor
         held.get_rank() > record.get_rank() && (operation.has_content() || live.is_some())
     };
     // Every erase hides a repeated add that joins the generation of an import.
-    let import = held.filter(|_| record.has_import_generation());
+    let import = held.filter(|_| record.generation.is_import());
     let creation = import.unwrap_or(record).creation;
     held.is_some_and(is_below)
         || operation.has_content() && erase.is_some_and(|erase| creation < erase.revision)

@@ -39,7 +39,7 @@ pub fn check_kept_updates(commit: &Commit<'_>, changes: &[Change]) -> Vec<KeptUp
     for (id, put) in last_records {
         let held = model.find_live(assistant, id, commit.held).map(|memory| memory.to_record());
         let Some(held) = held.filter(|held| held.generation < put.generation) else { continue };
-        let is_later = |field: usize| held.fields.get_rank(field).0.timestamp > put.generation;
+        let is_later = |field: usize| put.generation < held.fields.get_rank(field).0.timestamp;
         let fields = Vec::from_iter(REPORTED_FIELDS.into_iter().filter(|field| is_later(*field)));
         if fields.is_empty() {
             continue;

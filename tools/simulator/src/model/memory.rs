@@ -30,7 +30,7 @@ impl<'a> Memory<'a> {
                 creation_source = record;
             }
             // An update in the batch of its put is part of that put.
-            if record.revision > record.generation {
+            if record.is_update() {
                 for (field, source) in field_sources.iter_mut().enumerate() {
                     if record.fields.get_merge_rank(field) > source.fields.get_merge_rank(field) {
                         *source = record;

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use recallstore_model::{
-    Entry, FieldId, OperationKind, OwnedEntry, Revision, Timestamp, Version, WriterId,
+    Entry, FieldId, Generation, OperationKind, OwnedEntry, Revision, Timestamp, WriterId,
 };
 use recallstore_replica::MemoryChanges;
 
@@ -11,13 +11,13 @@ use super::fields::{FieldRank, Fields, UPDATED_AT, UpdateOrder, Values, is_named
 use super::{EntryId, get_entry_id};
 
 /// Orders the values of one field across generations.
-pub type Position = (Timestamp, FieldRank);
+pub type Position = (Generation, FieldRank);
 
 /// Of the stored conflict fields, the model reads only the timestamp.
 #[derive(Clone)]
 pub struct Record {
     pub entry: OwnedEntry,
-    pub generation: Timestamp,
+    pub generation: Generation,
     pub revision: Timestamp,
     /// The timestamp of the put or of the earliest add that this version descends from. Zero for an
     /// import.
@@ -43,7 +43,7 @@ impl Record {
             if entry.operation() == OperationKind::Add { Timestamp(0) } else { timestamp };
         Self {
             entry: entry.to_owned_entry(),
-            generation: if revision == timestamp { timestamp } else { Version::ADD_GENERATION },
+            generation: if revision == timestamp { timestamp.into() } else { Generation::ADD },
             revision,
             creation: timestamp,
             request_timestamp: timestamp,
@@ -70,7 +70,7 @@ impl Record {
             None => entry.field_revisions().get_revision(FieldId::EXPIRES_AT).writer,
         };
         let (order, mut fields) = (UpdateOrder { timestamp, tie_breaker }, self.fields.clone());
-        let follows_own_put = entry.timestamp() == self.generation;
+        let follows_own_put = self.generation == entry.timestamp();
         // A late attempt changes nothing of a later put.
         if follows_own_put || self.precedes_update(timestamp) {
             let values = Values::new(changes, Some(fields.get_text_values()), entry, dimension);
@@ -131,26 +131,16 @@ impl Record {
 
     /// Whether this is an update, and not a part of the put in its batch.
     pub fn is_update(&self) -> bool {
-        self.revision > self.generation
-    }
-
-    /// Whether an add or import started the generation.
-    pub fn has_initial_generation(&self) -> bool {
-        Version { generation: self.generation, ..Version::default() }
-            .has_initial_generation(self.creation)
-    }
-
-    /// Whether the generation counts from the horizon as that of an import does.
-    pub fn has_import_generation(&self) -> bool {
-        self.has_initial_generation() && self.generation == self.generation.truncate_to_second()
+        self.generation < self.revision
     }
 
     /// Whether an update with `timestamp` follows the write that started the generation. The
     /// timestamps of imports count from the horizon.
     fn precedes_update(&self, timestamp: Timestamp) -> bool {
         let is_import = timestamp.0 <= u32::MAX.into();
-        let start = if is_import { self.generation.truncate_to_second().0 } else { 0 };
-        timestamp.0 + start > self.generation.0
+        let generation = self.generation.to_timestamp();
+        let start = if is_import { generation.truncate_to_second().0 } else { 0 };
+        timestamp.0 + start > generation.0
     }
 
     pub fn get_position(&self, field: usize) -> Position {
@@ -189,7 +179,7 @@ impl std::fmt::Debug for Record {
         let Self { entry, generation, creation, request_timestamp, fields, .. } = self;
         write!(
             formatter,
-            "[{entry:?} at {request_timestamp}, generation {generation}, creation {creation}: {fields:?}]"
+            "[{entry:?} at {request_timestamp}, generation {generation:?}, creation {creation}: {fields:?}]"
         )
     }
 }

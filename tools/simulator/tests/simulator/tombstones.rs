@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use recallstore_model::ErrorCode::NotFound;
 use recallstore_model::ImportOutcome::{self, Created, Deleted, Erased};
-use recallstore_model::{Entry, OperationKind, Token};
+use recallstore_model::{OperationKind, Token};
 use recallstore_replica::{
     Directory, ExecutionMode, Operation, Readiness, Settings, Trace, Worker,
 };
@@ -292,22 +292,64 @@ fn a_delete_stays_until_a_merge_has_joined_it_with_the_versions_below_it() {
     cluster.check_tombstones_are_dropped();
 }
 
-#[test]
-fn a_write_that_loses_to_an_import_with_a_later_horizon_is_reported() {
+/// Partitions the regions while a checkpoint is in transit, so that nodes 0 and 1 have a later horizon
+/// than nodes 2 and 3.
+fn start_with_different_horizons() -> Simulation {
     let mut cluster = start_with_horizon(&[2, 2]);
     // The record takes 30 ms to reach the other region.
     run_until_event(&mut cluster, "logging a checkpoint");
     cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
     cluster.run_for(RETENTION);
-    assert_eq!(import_memory(&mut cluster, 0, "food", "rice"), Created);
-    assert_eq!(import_memory(&mut cluster, 2, "food", "rice"), Created);
-    execute_operation(&mut cluster, 2, build_text_update("food", "bread"));
+    cluster
+}
+
+/// Heals the partition, and asserts that two creations of one id had different horizons.
+fn heal_different_horizons(cluster: &mut Simulation) {
+    assert!(get_count("check: creations with different horizons merge") > 0);
     cluster.heal_network();
     cluster.run_for(Duration::from_millis(800));
-    assert!(cluster.get_text(2, "food").unwrap().ends_with("rice"));
-    let conflicts = cluster.list_conflicts(0);
-    let is_update = |entry: Entry<'_>| entry.operation() == OperationKind::Update;
-    assert!(conflicts.iter().any(|each| is_update(each.lost.as_entry())), "{conflicts:?}");
+}
+
+#[test]
+fn a_repeated_import_with_another_horizon_undoes_no_update() {
+    for (first_node, repeating_node) in [(0, 2), (2, 0)] {
+        let mut cluster = start_with_different_horizons();
+        assert_eq!(import_memory(&mut cluster, first_node, "food", "rice"), Created);
+        execute_operation(&mut cluster, first_node, build_text_update("food", "bread"));
+        assert_eq!(import_memory(&mut cluster, repeating_node, "food", "rice"), Created);
+        heal_different_horizons(&mut cluster);
+        assert!(cluster.get_text(repeating_node, "food").unwrap().ends_with("bread"));
+        cluster.check_recovery();
+        cluster.check_tombstones_are_dropped();
+        assert!(cluster.get_text(first_node, "food").unwrap().ends_with("bread"));
+    }
+}
+
+#[test]
+fn a_repeated_add_with_another_horizon_undoes_no_update_or_erase() {
+    for (first_node, repeating_node, is_erased) in
+        [(2, 0, true), (2, 0, false), (0, 2, true), (0, 2, false)]
+    {
+        let mut cluster = start_with_different_horizons();
+        let add = cluster.begin_batch(vec![Operation::Add { memory: build_memory("rice") }]);
+        cluster.set_retry_style(add, RetryStyle::OpaqueKey);
+        let id = send_attempt(&mut cluster, add, first_node).unwrap().receipts.remove(0).id;
+        execute_operation(&mut cluster, first_node, build_text_update(&id, "bread"));
+        if is_erased {
+            erase_assistant(&mut cluster, first_node);
+        }
+        send_attempt(&mut cluster, add, repeating_node).unwrap();
+        heal_different_horizons(&mut cluster);
+        let expected = if is_erased { Err(NotFound) } else { Ok(true) };
+        assert_eq!(
+            cluster.get_text(repeating_node, &id).map(|text| text.ends_with("bread")),
+            expected
+        );
+        cluster.check_tombstones_are_dropped();
+        cluster.replace_disk(1);
+        cluster.check_recovery();
+        assert_eq!(cluster.get_text(1, &id).map(|text| text.ends_with("bread")), expected);
+    }
 }
 
 #[test]

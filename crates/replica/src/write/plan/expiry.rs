@@ -1,7 +1,7 @@
 //! Plans the deletes of expired memories, and keeps updates away from such memories.
 
 use recallstore_model::{
-    Content, DateTime, EntryDraft, EntryHistory, ErrorCode, OperationKind, StoreError, Timestamp,
+    Content, DateTime, EntryDraft, EntryHistory, ErrorCode, OperationKind, StoreError,
 };
 use recallstore_storage::StorageResult;
 
@@ -25,7 +25,7 @@ impl Planner<'_> {
             let history = EntryHistory {
                 parents: &self.list_parents(versions.iter().copied()),
                 // Any later put wins over this delete, because it wins over that generation.
-                min_timestamp: Timestamp(versions[0].generation.0 + 1),
+                min_timestamp: versions[0].generation.to_timestamp().next(),
                 ..EntryHistory::default()
             };
             let (operation, assistant) = (OperationKind::Delete, self.assistant);

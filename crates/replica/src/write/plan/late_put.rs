@@ -55,7 +55,7 @@ impl Planner<'_> {
         if embedding.timestamp > timestamp && text == Some(later.fields.text) {
             later.fields.revisions.record_write([FieldId::EMBEDDING], embedding);
         }
-        later.ancestor = Some(Ancestor { generation: timestamp, creation: timestamp });
+        later.ancestor = Some(Ancestor { generation: timestamp.into(), creation: timestamp });
         (!list_kept_fields(&later).is_empty()).then_some(later)
     }
 

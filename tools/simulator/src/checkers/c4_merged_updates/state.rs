@@ -65,7 +65,7 @@ impl TaggedState {
 
 /// The attempts of an add are one state, also if one has joined the generation of an import.
 pub(super) fn get_tagged_generation(record: &Record) -> Timestamp {
-    if record.has_initial_generation() { Timestamp(0) } else { record.generation }
+    if record.generation.is_initial() { Timestamp(0) } else { record.generation.to_timestamp() }
 }
 
 pub(super) fn list_source_ids(memory: &Memory<'_>) -> Vec<EntryId> {

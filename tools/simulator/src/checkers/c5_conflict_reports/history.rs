@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use recallstore_model::{OperationKind, Timestamp, VersionVector};
+use recallstore_model::{Generation, OperationKind, Timestamp, VersionVector};
 
 use crate::Simulation;
 use crate::checkers::provenance::{Provenance, WriteId};
@@ -25,7 +25,7 @@ impl Attempt<'_> {
     pub(super) fn undoes_field(self, other: &Record, field: usize) -> bool {
         let [own_time, other_time] = [self.record, other].map(|record| {
             let (generation, (_, latest)) = record.get_position(field);
-            generation.max(latest.timestamp)
+            generation.to_timestamp().max(latest.timestamp)
         });
         own_time < other_time && !self.provenance.kept_fields.contains(&field)
     }
@@ -51,7 +51,7 @@ pub(super) struct History<'a> {
     /// Whether some replica has removed one of the entries.
     pub(super) has_removed_entry: bool,
     /// The generations in which a repair has given up one of the entries, or has written one.
-    repaired_generations: BTreeSet<Timestamp>,
+    repaired_generations: BTreeSet<Generation>,
 }
 
 impl<'a> History<'a> {
@@ -76,7 +76,7 @@ impl<'a> History<'a> {
             to_attempt(record).is_none() || observations.losses.abandoned.contains(&record.get_id())
         });
         let get_generation = |record: &Record| match record.get_operation() {
-            OperationKind::Erase => record.revision,
+            OperationKind::Erase => record.revision.into(),
             _ => record.generation,
         };
         let repaired_generations = repaired.map(get_generation).collect();
@@ -91,7 +91,7 @@ impl<'a> History<'a> {
                 && !self.is_next_write_removed(next, attempt.record)
                 && !attempt.is_late(field)
         };
-        let last = next.filter(is_bound).map_or(Timestamp(u64::MAX), |next| next.generation);
+        let last = next.filter(is_bound).map_or(Timestamp(u64::MAX).into(), |next| next.generation);
         self.repaired_generations.range(attempt.record.generation..=last).next().is_some()
     }
 
@@ -152,8 +152,8 @@ impl<'a> History<'a> {
     fn is_erased_put_above(&self, put: Attempt<'a>, lost: &Record) -> bool {
         let find_erase_time =
             |record| self.list_hiding_erases(record).first().map(|erase| erase.record.revision);
-        lost.has_initial_generation()
-            && !put.record.has_initial_generation()
+        lost.generation.is_initial()
+            && !put.record.generation.is_initial()
             && put.record.generation > lost.generation
             && put.record.get_operation().has_content()
             && put.is_late_replacement()

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use recallstore_model::{CheckpointRecord, OperationKind, Timestamp, VersionVector};
+use recallstore_model::{Anchor, CheckpointRecord, OperationKind, VersionVector};
 
 use crate::model::{EntryId, Memory, Model, Record};
 
@@ -33,16 +33,25 @@ impl Tombstones {
         })
     }
 
-    /// Yields zero and every logged horizon.
-    pub fn iter_horizons(&self) -> impl Iterator<Item = Timestamp> {
-        self.iter_records(|_| true).map(|record| record.horizon).chain([Timestamp(0)])
+    /// Returns the anchor of a replica that holds `held`.
+    pub fn get_anchor(&self, held: &VersionVector) -> Anchor {
+        self.iter_records(|id| held.contains(id.0, id.1)).fold(Anchor::default(), advance_anchor)
     }
 
-    /// Returns the horizon of an add or import with `timestamp` on a replica that holds `held`.
-    pub fn get_horizon_at(&self, held: &VersionVector, timestamp: Timestamp) -> Timestamp {
-        let records = self.iter_records(|id| held.contains(id.0, id.1));
-        let effective = records.filter(|record| record.effective_at <= timestamp);
-        effective.map(|record| record.horizon).max().unwrap_or_default()
+    /// Yields the anchors that a replica can have had between holding `first` and `last`.
+    pub fn iter_anchors(
+        &self,
+        first: &VersionVector,
+        last: &VersionVector,
+    ) -> impl Iterator<Item = Anchor> {
+        let initial = self.get_anchor(first);
+        let later =
+            self.iter_records(|id| last.contains(id.0, id.1) && !first.contains(id.0, id.1));
+        let later = later.scan(initial, |anchor, record| {
+            *anchor = advance_anchor(*anchor, record);
+            Some(*anchor)
+        });
+        std::iter::once(initial).chain(later)
     }
 
     /// Whether `record` is a delete or an erased version below the horizon of a checkpoint for which
@@ -54,7 +63,7 @@ impl Tombstones {
         is_included: impl Fn(EntryId) -> bool,
     ) -> bool {
         let time = match record.get_operation() {
-            OperationKind::Delete => Some(record.generation),
+            OperationKind::Delete => Some(record.generation.to_timestamp()),
             _ => find_first_erase(model, record).map(|erase| erase.revision.max(record.revision)),
         };
         time.is_some_and(|time| self.iter_records(is_included).any(|each| time < each.horizon))
@@ -65,6 +74,13 @@ impl Tombstones {
         is_included: impl Fn(EntryId) -> bool,
     ) -> impl Iterator<Item = &CheckpointRecord> {
         self.checkpoints.iter().filter(move |(id, _)| is_included(*id)).map(|(_, record)| record)
+    }
+}
+
+fn advance_anchor(anchor: Anchor, record: &CheckpointRecord) -> Anchor {
+    Anchor {
+        horizon: anchor.horizon.max(record.horizon),
+        checkpoint_number: anchor.checkpoint_number.max(record.number),
     }
 }
 

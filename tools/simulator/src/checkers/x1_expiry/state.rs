@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use recallstore_model::{DateTime, Timestamp, VersionVector};
+use recallstore_model::{DateTime, Generation, VersionVector};
 
 use crate::model::EntryId;
 
@@ -19,7 +19,7 @@ pub(super) struct ExpiryDelete {
     pub id: EntryId,
     pub expires_at: DateTime,
     /// That of the deleted memory.
-    pub generation: Timestamp,
+    pub generation: Generation,
     /// The entries that its replica held.
     pub held: VersionVector,
     /// Whether the clock of every member had ever been ahead.

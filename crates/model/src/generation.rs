@@ -1,0 +1,196 @@
+//! The first part of a memory's version: which put, delete, add or import it descends from
+//! (journal/overlapping-generations.md).
+
+use std::cmp::Ordering;
+use std::fmt;
+use std::time::Duration;
+
+use bytemuck::{Pod, Zeroable};
+use serde::{Deserialize, Serialize};
+
+use crate::Timestamp;
+
+/// An anchored generation is stored as `ANCHOR_TAG`, the horizon in seconds, the checkpoint number and
+/// the offset, from the highest bit to the lowest. No timestamp has that tag.
+const ANCHOR_TAG: u64 = 0b10;
+const TAG_SHIFT: u32 = 62;
+const HORIZON_SHIFT: u32 = 28;
+const NUMBER_SHIFT: u32 = 10;
+const NUMBER_MASK: u64 = (1 << (HORIZON_SHIFT - NUMBER_SHIFT)) - 1;
+const OFFSET_MASK: u64 = (1 << NUMBER_SHIFT) - 1;
+
+/// The generation of a put or delete is its timestamp. That of an add or import is a small offset from
+/// an [`Anchor`], and so is that of a repair which replaces such a generation.
+///
+/// Two anchored generations whose anchors overlap compare by their offsets alone. So the creations of
+/// one id merge although a checkpoint has reached only one of their replicas. All other pairs compare
+/// by [`Self::to_timestamp`].
+///
+/// The order is total on the versions of one memory, but not on those of several. A timestamp between
+/// two overlapping horizons is in a checkpoint's cut, so the replica of the lower anchor held that
+/// version and created nothing.
+#[derive(Clone, Copy, Default, Pod, Zeroable, Serialize, Deserialize)]
+#[repr(transparent)]
+pub struct Generation(u64);
+
+/// The checkpoints that the replica of an add or import held.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Anchor {
+    /// A whole second, which is above every tombstone that the replica may have dropped.
+    pub horizon: Timestamp,
+    /// The number of the latest checkpoint, or zero.
+    pub checkpoint_number: u64,
+}
+
+impl Anchor {
+    /// Whether two creations with these anchors can be concurrent.
+    ///
+    /// Every member holds a checkpoint before the next one is logged, so the numbers of concurrent
+    /// creations differ by at most one. A dropped version precedes both the checkpoint that verified
+    /// it and the one that names that horizon, so it differs from a later creation by at least two.
+    fn overlaps(self, other: Self) -> bool {
+        self.horizon == other.horizon
+            || self.checkpoint_number.wrapping_sub(other.checkpoint_number).wrapping_add(1)
+                & NUMBER_MASK
+                <= 2
+    }
+}
+
+impl Generation {
+    /// The generation of an import before the first checkpoint, and of an add before disk format 5.
+    pub const IMPORT: Self = Self(0);
+    /// The same for an add. It is above those that repairs of an import start, which are 1 apart.
+    pub const ADD: Self = Self(OFFSET_MASK.div_ceil(2));
+
+    /// Moves [`Self::IMPORT`] or [`Self::ADD`] above the tombstones before the horizon of `anchor`.
+    pub fn with_anchor(self, anchor: Anchor) -> Self {
+        if anchor == Anchor::default() {
+            return self;
+        }
+        let horizon_seconds = anchor.horizon.duration_since(Timestamp(0)).as_secs();
+        Self(
+            ANCHOR_TAG << TAG_SHIFT
+                | horizon_seconds << HORIZON_SHIFT
+                | (anchor.checkpoint_number & NUMBER_MASK) << NUMBER_SHIFT
+                | self.0 & OFFSET_MASK,
+        )
+    }
+
+    /// Returns `None` for the timestamp of a put or delete.
+    #[inline]
+    pub fn get_anchor(self) -> Option<Anchor> {
+        (self.is_tagged() || self.0 <= OFFSET_MASK).then(|| Anchor {
+            horizon: Timestamp(0) + Duration::from_secs(self.0 << 2 >> (HORIZON_SHIFT + 2)),
+            checkpoint_number: self.0 >> NUMBER_SHIFT & NUMBER_MASK,
+        })
+    }
+
+    /// Whether an add or import started the generation, and not a put, a delete or a repair.
+    #[inline]
+    pub fn is_initial(self) -> bool {
+        matches!(self.get_offset(), Some(offset) if offset == Self::IMPORT.0 || offset == Self::ADD.0)
+    }
+
+    pub fn is_import(self) -> bool {
+        self.get_offset() == Some(Self::IMPORT.0)
+    }
+
+    /// Returns the time with which the generation compares to the puts and deletes of its id.
+    #[inline]
+    pub fn to_timestamp(self) -> Timestamp {
+        match self.get_anchor() {
+            Some(anchor) => Timestamp(anchor.horizon.0 + (self.0 & OFFSET_MASK)),
+            None => Timestamp(self.0),
+        }
+    }
+
+    /// Returns a time that is at most the `to_timestamp` of each equal or greater generation.
+    #[inline]
+    pub fn to_lower_bound(self) -> Timestamp {
+        Timestamp(if self.is_tagged() { 0 } else { self.0 })
+    }
+
+    /// Returns the generation in ETags and traces, where every initial one is zero, so that the
+    /// attempts of one add have the same ETag.
+    #[inline]
+    pub fn to_public_timestamp(self) -> Timestamp {
+        if self.is_initial() { Timestamp(0) } else { self.to_timestamp() }
+    }
+
+    /// Returns the generation that is `step_count` nanoseconds later, with the same anchor.
+    pub fn add_steps(self, step_count: i64) -> Self {
+        let mask = if self.is_tagged() { OFFSET_MASK } else { u64::MAX };
+        Self(self.0 & !mask | (self.0 & mask).saturating_add_signed(step_count).min(mask))
+    }
+
+    #[inline]
+    fn is_tagged(self) -> bool {
+        self.0 >> TAG_SHIFT == ANCHOR_TAG
+    }
+
+    #[inline]
+    fn get_offset(self) -> Option<u64> {
+        self.get_anchor().map(|_| self.0 & OFFSET_MASK)
+    }
+}
+
+impl From<Timestamp> for Generation {
+    #[inline]
+    fn from(timestamp: Timestamp) -> Self {
+        Self(timestamp.0)
+    }
+}
+
+impl Ord for Generation {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        if self.0 == other.0 || !self.is_tagged() && !other.is_tagged() {
+            return self.0.cmp(&other.0);
+        }
+        match self.get_anchor().zip(other.get_anchor()) {
+            Some((own, anchor)) if own.overlaps(anchor) => {
+                self.get_offset().cmp(&other.get_offset())
+            }
+            _ => self.to_timestamp().cmp(&other.to_timestamp()),
+        }
+    }
+}
+
+impl PartialOrd for Generation {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Generation {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Generation {}
+
+impl PartialEq<Timestamp> for Generation {
+    #[inline]
+    fn eq(&self, timestamp: &Timestamp) -> bool {
+        self.to_timestamp() == *timestamp
+    }
+}
+
+impl PartialOrd<Timestamp> for Generation {
+    #[inline]
+    fn partial_cmp(&self, timestamp: &Timestamp) -> Option<Ordering> {
+        self.to_timestamp().partial_cmp(timestamp)
+    }
+}
+
+impl fmt::Debug for Generation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.to_timestamp())?;
+        self.get_anchor().map_or(Ok(()), |anchor| {
+            write!(formatter, " (checkpoint {})", anchor.checkpoint_number)
+        })
+    }
+}
