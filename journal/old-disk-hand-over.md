@@ -49,6 +49,8 @@ The tests are `test_obsolete_disk_hand_over.py` and `a_disk_from_before_a_split_
 
 ## The third limit stays
 
+[A later design](overlapping-generations.md) removed it by giving up the proof's assumption of one fixed order.
+
 An add must be above every tombstone that may be dropped, and below all others. A replica that has dropped a tombstone has forgotten its id, so the generation cannot depend on the id, and must rise with the horizon.
 Both sides of a partition must take adds (W4), and theirs merge only if they choose the same generation. That is the problem of the two generals:
 

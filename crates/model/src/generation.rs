@@ -49,10 +49,9 @@ impl Anchor {
     /// creations differ by at most one. A dropped version precedes both the checkpoint that verified
     /// it and the one that names that horizon, so it differs from a later creation by at least two.
     fn overlaps(self, other: Self) -> bool {
-        self.horizon == other.horizon
-            || self.checkpoint_number.wrapping_sub(other.checkpoint_number).wrapping_add(1)
-                & NUMBER_MASK
-                <= 2
+        let distance = self.checkpoint_number.abs_diff(other.checkpoint_number);
+        // The stored numbers wrap around at `NUMBER_MASK`.
+        self.horizon == other.horizon || distance <= 1 || distance == NUMBER_MASK
     }
 }
 
@@ -192,5 +191,54 @@ impl fmt::Debug for Generation {
         self.get_anchor().map_or(Ok(()), |anchor| {
             write!(formatter, " (checkpoint {})", anchor.checkpoint_number)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_time(seconds: u64) -> Timestamp {
+        Timestamp(0) + Duration::from_secs(1_800_000_000 + seconds)
+    }
+
+    fn build_anchor(horizon_seconds: u64, checkpoint_number: u64) -> Anchor {
+        Anchor { horizon: build_time(horizon_seconds), checkpoint_number }
+    }
+
+    #[test]
+    fn generations_of_adjacent_checkpoints_compare_by_their_offsets() {
+        for number in [0, 7, NUMBER_MASK] {
+            let anchors = [build_anchor(0, number), build_anchor(10, number + 1)];
+            for [own, other] in [anchors, [anchors[1], anchors[0]]] {
+                let (add, import) = (Generation::ADD.with_anchor(own), Generation::IMPORT);
+                assert_eq!(add, Generation::ADD.with_anchor(other));
+                assert!(add > import.with_anchor(other).add_steps(1));
+                assert!(add.add_steps(1) > Generation::ADD.with_anchor(other));
+            }
+        }
+    }
+
+    #[test]
+    fn a_creation_beats_what_its_horizon_lets_a_replica_drop() {
+        let import = Generation::IMPORT.with_anchor(build_anchor(10, 9));
+        assert!(import > Generation::ADD.with_anchor(build_anchor(0, 7)));
+        assert!(import > Generation::ADD);
+        assert!(import > Generation::from(build_time(9)));
+        assert!(import < Generation::from(build_time(10).next()));
+    }
+
+    #[test]
+    fn generations_with_one_horizon_are_equal_after_any_number_of_checkpoints() {
+        let anchor = Anchor { horizon: Timestamp(0), checkpoint_number: 4 };
+        assert_eq!(Generation::ADD.with_anchor(anchor), Generation::ADD);
+    }
+
+    #[test]
+    fn only_an_add_or_import_has_the_public_generation_zero() {
+        let import = Generation::IMPORT.with_anchor(build_anchor(10, 9));
+        assert_eq!(import.to_public_timestamp(), Timestamp(0));
+        assert_eq!(import.add_steps(1).to_public_timestamp(), build_time(10).next());
+        assert_eq!(Generation::from(build_time(10)).to_public_timestamp(), build_time(10));
     }
 }

@@ -1,11 +1,11 @@
 """Deleted and erased ids leave after the tombstone retention, and no old disk revives a memory."""
 
 import asyncio
+import contextlib
 import re
 import urllib.request
 
 from tools.blackbox.tests.scenario import isolate_region
-from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ApiClient, kill_replicas, run_cli, run_cluster
 
 TUNING = {
@@ -13,9 +13,8 @@ TUNING = {
     "min_key_lifetime_seconds": 1,
     "tombstone_retention_seconds": 4,
 }
-# A horizon takes effect one key lifetime after its checkpoint.
-HORIZON_DELAY_S = 4
-DELAYED_HORIZON_TUNING = TUNING | {"min_key_lifetime_seconds": HORIZON_DELAY_S}
+# The delay lets a test cut the regions apart while a checkpoint is in transit.
+DISTANT_REGIONS = {"region_count": 2, "replicas_per_region": 2, "region_delay_s": 0.4}
 DELETED_ID = "id-of-a-deleted-memory"
 
 
@@ -39,15 +38,29 @@ async def delete_until_dropped(cluster):
         )
 
 
-async def wait_for_pending_horizon(cluster, replica):
-    await cluster.wait_until(
-        "horizon", lambda: fetch_metric(cluster, cluster.replicas[0], "horizon_age_seconds")
-    )
-    # Only checkpoints are written, and the next one names a new horizon.
-    watermark = (await cluster.wait_until_ready(replica))["watermark"]
-    await cluster.wait_for_status(
-        replica, "checkpoint", lambda status: status["watermark"] != watermark
-    )
+@contextlib.asynccontextmanager
+async def isolate_region_without_checkpoint(cluster):
+    """Cuts region r2 off while it lacks a checkpoint that names a new horizon."""
+    first, last = cluster.replicas[0], cluster.replicas[-1]
+    await cluster.wait_until("horizon", lambda: fetch_metric(cluster, last, "horizon_age_seconds"))
+
+    async def fetch_watermark(replica):
+        return (await cluster.wait_until_ready(replica))["watermark"]
+
+    async def has_new_checkpoint():
+        # Only checkpoints are written.
+        return await fetch_watermark(first) != await fetch_watermark(last)
+
+    def has_one_ready_peer(status):
+        return [peer["state"] for peer in status["peers"]].count("ready") == 1
+
+    while True:
+        await cluster.wait_until("checkpoint", has_new_checkpoint)
+        with isolate_region(cluster, "r2"):
+            await cluster.wait_for_status(last, "partition", has_one_ready_peer)
+            if await has_new_checkpoint():
+                yield
+                return
 
 
 async def wait_until_obsolete(cluster, replica, expected_text="obsolete disk"):
@@ -218,39 +231,27 @@ async def test_a_cluster_without_a_current_disk_is_restored_from_a_stale_backup(
             assert await client.list_ids(replica) == ["kept"]
 
 
-@mark_known_issue("a horizon takes effect between the imports", is_deterministic=False)
 async def test_an_import_that_is_repeated_across_a_partition_undoes_no_update(tmp_path):
-    async with run_cluster(
-        tmp_path, region_count=2, replicas_per_region=2, tuning=DELAYED_HORIZON_TUNING
-    ) as cluster:
+    async with run_cluster(tmp_path, tuning=TUNING, **DISTANT_REGIONS) as cluster:
         client, first, second = ApiClient(cluster), cluster.replicas[0], cluster.replicas[-1]
         body = {"memories": [{"id": "drink", "text": "tea"}]}
-        await wait_for_pending_horizon(cluster, second)
-        with isolate_region(cluster, "r2"):
+        async with isolate_region_without_checkpoint(cluster):
             await client.send_until_ok(second, "POST", "import", body)
             await client.patch_memory(second, "drink", {"metadata_patch": {"pinned": True}})
-            await asyncio.sleep(HORIZON_DELAY_S)
             await client.send_until_ok(first, "POST", "import", body)
         await cluster.wait_until_replicated()
         memory = await client.get_memory(first, "drink")
-        with check_promise():
-            assert memory["metadata"] == {"pinned": True}
+        assert memory["metadata"] == {"pinned": True}
 
 
-@mark_known_issue("a horizon takes effect between the attempts", is_deterministic=False)
 async def test_an_add_that_is_repeated_across_a_partition_undoes_no_erase(tmp_path):
-    async with run_cluster(
-        tmp_path, region_count=2, replicas_per_region=2, tuning=DELAYED_HORIZON_TUNING
-    ) as cluster:
+    async with run_cluster(tmp_path, tuning=TUNING, **DISTANT_REGIONS) as cluster:
         client, first, second = ApiClient(cluster), cluster.replicas[0], cluster.replicas[-1]
         add = "POST", "memories", {"text": "tea"}
-        await wait_for_pending_horizon(cluster, second)
-        with isolate_region(cluster, "r2"):
-            await client.send_until_ok(first, *add, idempotency_key="opaque")
-            await client.erase_assistant(first)
-            await asyncio.sleep(HORIZON_DELAY_S)
+        async with isolate_region_without_checkpoint(cluster):
             await client.send_until_ok(second, *add, idempotency_key="opaque")
+            await client.erase_assistant(second)
+            await client.send_until_ok(first, *add, idempotency_key="opaque")
         await cluster.wait_until_replicated()
         memory_ids = await client.list_ids(first)
-        with check_promise():
-            assert memory_ids == []
+        assert memory_ids == []

@@ -109,15 +109,15 @@ impl<'a> Commit<'a> {
         let is_import = matches!(self.write.input.action, WriteAction::Import(_));
         let offset = if is_import { Generation::IMPORT } else { Generation::ADD };
         let held = model.find_memory(entry.assistant(), entry.id(), self.held);
+        let held =
+            held.map(|held| held.winner).filter(|held| !is_import && !tombstones.is_dropped(held));
         let mut generations = Vec::new();
         for anchor in tombstones.iter_anchors(self.window.watermarks[0], self.held) {
             let new = offset.with_anchor(anchor);
             // T3: a repeat does not replace the memory that its replica holds.
-            generations.push(match held.as_ref().map(|held| held.winner).filter(|_| !is_import) {
+            generations.push(match held {
                 Some(held) if held.generation.is_initial() => held.generation,
-                Some(held) if held.generation < new && !tombstones.is_dropped(held) => {
-                    Generation::IMPORT
-                }
+                Some(held) if held.generation < new => Generation::IMPORT,
                 _ => new,
             });
         }

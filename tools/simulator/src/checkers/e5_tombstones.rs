@@ -50,11 +50,8 @@ pub fn check_clean_time(simulation: &Simulation, node: usize, entry: Entry<'_>) 
                 && !model.successors.contains(&other.get_id())
         });
     let Some(delete) = latest_delete else { return };
-    let (clean_time, (origin, sequence)) =
-        (simulation.nodes[node].disk.lock().image.get_clean_time(), delete.get_id());
-    let is_in_cut = (tombstones.iter_records(|_| true).filter(|each| each.time <= clean_time))
-        .flat_map(|each| &each.cut_changes)
-        .any(|last| last.0 == origin && last.1 >= sequence);
+    let clean_time = simulation.nodes[node].disk.lock().image.get_clean_time();
+    let is_in_cut = tombstones.is_in_cut(delete.get_id(), clean_time);
     require!(
         "E5",
         !is_in_cut || delete.generation >= clean_time,

@@ -446,6 +446,7 @@ fn the_headers_of_an_assistant_that_is_erased_regularly_are_dropped() {
         cluster.run_for(RETENTION / 2);
     }
     assert!((0..2).all(|node| read_trace(&cluster, node, "drink").is_none()));
+    cluster.check_full_compaction();
 }
 
 /// Returns the id of a memory whose add was repeated by a region that lacked it and its erase.
@@ -472,6 +473,24 @@ fn an_erased_header_stays_while_a_disk_stores_the_repeat_of_its_add() {
     cluster.replace_disk(1);
     cluster.check_recovery();
     assert_eq!(cluster.get_text(1, &id), Err(NotFound));
+}
+
+#[test]
+fn an_add_after_the_drop_of_its_erased_attempt_is_live_on_a_replica_that_stores_that() {
+    let mut cluster = start_with_horizon(&[2, 1]);
+    let add = cluster.begin_batch(vec![Operation::Add { memory: build_memory("rice") }]);
+    cluster.set_retry_style(add, RetryStyle::OpaqueKey);
+    let id = send_attempt(&mut cluster, add, 0).unwrap().receipts.remove(0).id;
+    erase_assistant(&mut cluster, 0);
+    cluster.run_for(RETENTION);
+    cluster.starve_worker(2, Worker::Compact, 10 * RETENTION);
+    cluster.run_for(6 * RETENTION);
+    assert!(read_trace(&cluster, 0, &id).is_none());
+    assert!(read_trace(&cluster, 2, &id).is_some());
+    send_attempt(&mut cluster, add, 0).unwrap();
+    cluster.run_for(SECOND);
+    assert!(cluster.get_text(2, &id).is_ok());
+    cluster.check_recovery();
 }
 
 #[test]

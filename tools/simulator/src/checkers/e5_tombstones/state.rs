@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use recallstore_model::{Anchor, CheckpointRecord, OperationKind, VersionVector};
+use recallstore_model::{Anchor, CheckpointRecord, OperationKind, Timestamp, VersionVector};
 
 use crate::model::{EntryId, Memory, Model, Record};
 
@@ -31,6 +31,18 @@ impl Tombstones {
         self.checkpoints.iter().zip(&self.node_counts).any(|((id, record), node_count)| {
             node >= *node_count && is_held(id) && !record.cut_changes.iter().all(is_held)
         })
+    }
+
+    /// Whether `record` is below `horizon`, and in the cut of the checkpoint with that time.
+    pub fn is_expired(&self, record: &Record, horizon: Timestamp) -> bool {
+        record.revision < horizon && self.is_in_cut(record.get_id(), horizon)
+    }
+
+    /// Whether every member held the entry at the checkpoint with `time`.
+    pub(super) fn is_in_cut(&self, (origin, sequence): EntryId, time: Timestamp) -> bool {
+        (self.iter_records(|_| true).filter(|each| each.time <= time))
+            .flat_map(|each| &each.cut_changes)
+            .any(|last| last.0 == origin && last.1 >= sequence)
     }
 
     /// Returns the anchor of a replica that holds `held`.
