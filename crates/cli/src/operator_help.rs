@@ -115,7 +115,9 @@ that they hold; accept the others with `losses accept`.
 With --hand-over, the old disk's writes merge as after a partition, and the command names the
 memories that the cluster has deleted or put since, which stay as they are. It cannot know of an
 expired delete, so it treats a memory as deleted if the old disk had received it and the cluster
-no longer stores it. It needs about 100 bytes of RAM for each memory that is handed over.";
+no longer stores it. If only the old disk has a memory that was imported, or created before the
+cluster's oldest tombstones, the command lists it and asks for --unverified. It needs about 100
+bytes of RAM for each memory that is handed over.";
 
 pub const LOSSES_LIST: &str = "\
 After a lost add, put or update, the memory has its previous version if that is still stored,

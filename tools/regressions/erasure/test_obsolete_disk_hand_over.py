@@ -9,7 +9,6 @@ from tools.regressions.erasure.test_tombstone_retention import (
     delete_until_dropped,
     wait_until_obsolete,
 )
-from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ApiClient, kill_replicas, run_cli, run_cluster
 
 EXPIRY = "2100-01-01T00:00:00Z"
@@ -88,8 +87,10 @@ async def test_obsolete_disks_hand_over_their_writes_and_revive_nothing(tmp_path
             await replica.delete_data()
         arguments = "restore", "replica", current_path, f"--config={old[0].config_path}"
         hand_overs = [f"--hand-over={path}" for path in old_paths]
-        result = await run_cli(cluster, None, *arguments, *hand_overs)
+        result = await run_cli(cluster, None, *arguments, *hand_overs, "--unverified=create")
         assert result.returncode == 0, result.stderr
+        # These are the early add, the early put and both imports.
+        assert "created 4 memories that the cluster may have deleted" in result.stderr
         assert f'replaced 1 of their memories, which stay as they are:\n  "ada" "{DELETED_ID}"' in (
             result.stderr
         )
@@ -123,10 +124,7 @@ async def test_obsolete_disks_hand_over_their_writes_and_revive_nothing(tmp_path
         await check_replicas()
 
 
-@pytest.mark.parametrize(
-    "is_shared",
-    [True, pytest.param(False, marks=mark_known_issue("no disk knows of the dropped delete"))],
-)
+@pytest.mark.parametrize("is_shared", [True, False])
 async def test_an_old_put_revives_no_memory_whose_delete_is_dropped(tmp_path, is_shared):
     options = {"region_count": 2, "replicas_per_region": 2, "tuning": TUNING}
     async with run_cluster(tmp_path, **options) as cluster:
@@ -146,12 +144,21 @@ async def test_an_old_put_revives_no_memory_whose_delete_is_dropped(tmp_path, is
         await cluster.run_until_success(member, "backup", "create", current_path)
         await old[0].kill()
         await old[0].delete_data()
-        arguments = "restore", "replica", current_path, f"--config={old[0].config_path}"
-        result = await run_cli(cluster, None, *arguments, f"--hand-over={old_path}")
+        arguments = ["restore", "replica", current_path, f"--config={old[0].config_path}"]
+        arguments.append(f"--hand-over={old_path}")
+        refusal = await run_cli(cluster, None, *arguments)
+        assert refusal.returncode != 0
+        unverified_ids = ["put-again"] if is_shared else [DELETED_ID, "put-again"]
+        lines = "".join(f'\n  "ada" "{memory_id}"' for memory_id in unverified_ids)
+        assert f"deletes that you know of:{lines}" in refusal.stderr
+
+        # A shared version proves the delete, so that memory stays deleted with either policy.
+        policy, expected_ids = ("create", ["put-again"]) if is_shared else ("omit", [])
+        result = await run_cli(cluster, None, *arguments, f"--unverified={policy}")
         assert result.returncode == 0, result.stderr
+        assert f"may have deleted:{lines}" in result.stderr
+        assert (f'stay as they are:\n  "ada" "{DELETED_ID}"' in result.stderr) == is_shared
         old[0].start()
         await cluster.wait_until_replicated()
-        id_lists = [await client.list_ids(replica) for replica in cluster.replicas]
-        with check_promise():
-            assert id_lists == [["put-again"]] * len(id_lists)
-        assert f'stay as they are:\n  "ada" "{DELETED_ID}"' in result.stderr
+        for replica in cluster.replicas:
+            assert await client.list_ids(replica) == expected_ids

@@ -24,6 +24,16 @@ use crate::output::print_diagnostic;
 
 const MAX_LISTED_MEMORY_COUNT: usize = 20;
 
+/// What becomes of an unverified memory: one that only the old disks store, and whose id the cluster
+/// may have deleted before its horizon.
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum UnverifiedPolicy {
+    /// Create them, although some may have been deleted
+    Create,
+    /// Leave them out, although some may never have been deleted
+    Omit,
+}
+
 /// What both sides hold of a memory that an old disk has written.
 #[derive(Default)]
 struct MemoryVersions {
@@ -54,7 +64,7 @@ enum Conversion {
 }
 
 /// Invariant: it passes on no version below a delete that precedes the current backup's clean time,
-/// also if that delete is dropped.
+/// also if that delete is dropped. Where no backup shows that, it needs an `UnverifiedPolicy`.
 pub struct HandOver {
     paths: Vec<PathBuf>,
     shard: Shard,
@@ -68,12 +78,15 @@ pub struct HandOver {
     entry_count: u64,
     /// The assistant and id of each memory whose writes have lost to a put or delete of the cluster.
     overridden_memories: BTreeSet<(String, String)>,
+    unverified_policy: Option<UnverifiedPolicy>,
+    unverified_memories: BTreeSet<(String, String)>,
 }
 
 impl HandOver {
     /// Verifies the backups of old disks at `paths`, and finds their entries that `current` lacks.
     pub async fn open(
         paths: &[PathBuf],
+        unverified_policy: Option<UnverifiedPolicy>,
         current: &BackupSource,
         scratch_directory: &Path,
     ) -> Result<Self> {
@@ -89,6 +102,8 @@ impl HandOver {
             copy_origins: BTreeMap::new(),
             entry_count: 0,
             overridden_memories: BTreeSet::new(),
+            unverified_policy,
+            unverified_memories: BTreeSet::new(),
         };
         for path in paths {
             let archive = ArchiveReader::open(path, ArchiveKind::Backup)?;
@@ -135,7 +150,8 @@ impl HandOver {
         }
     }
 
-    /// Passes the entries that the cluster lacks to `append`, each in its safe form.
+    /// Passes the entries that the cluster lacks to `append`, each in its safe form. Fails if a
+    /// memory is unverified and there is no policy for it.
     pub async fn convert_frames(
         &mut self,
         mut append: impl FnMut(&Entries) -> Result<()>,
@@ -154,6 +170,14 @@ impl HandOver {
             };
             ArchiveReader::open(&path, ArchiveKind::Backup)?.read_frames(convert).await?;
         }
+        ensure!(
+            self.unverified_policy.is_some() || self.unverified_memories.is_empty(),
+            "nothing was restored, because the cluster may have deleted {} memories that only the old \
+             disks store, and their tombstones would have expired; pass --unverified omit to leave \
+             them out, or --unverified create and then repeat the deletes that you know of:{}",
+            self.unverified_memories.len(),
+            format_names(self.unverified_memories.iter())
+        );
         Ok(())
     }
 
@@ -167,12 +191,19 @@ impl HandOver {
         ));
         let overridden_count = self.overridden_memories.len();
         if overridden_count > 0 {
-            let names = self.overridden_memories.iter().take(MAX_LISTED_MEMORY_COUNT);
-            let lines: String =
-                names.map(|(assistant, id)| format!("\n  {assistant:?} {id:?}")).collect();
+            let lines = format_names(self.overridden_memories.iter().take(MAX_LISTED_MEMORY_COUNT));
             print_diagnostic(&format!(
                 "warning: the cluster has deleted or replaced {overridden_count} of their memories, which \
                  stay as they are:{lines}"
+            ));
+        }
+        if !self.unverified_memories.is_empty() {
+            let is_created = self.unverified_policy == Some(UnverifiedPolicy::Create);
+            print_diagnostic(&format!(
+                "warning: {} {} memories that the cluster may have deleted:{}",
+                if is_created { "created" } else { "omitted" },
+                self.unverified_memories.len(),
+                format_names(self.unverified_memories.iter())
             ));
         }
     }
@@ -248,7 +279,7 @@ impl HandOver {
             _ if !is_last_generation || entry.is_header_only() => {
                 return Conversion::Remove(Dependencies::default());
             }
-            _ if is_created && !memory.has_dropped_delete() => return Conversion::Raise,
+            _ if is_created && !memory.has_dropped_delete() => return self.convert_creation(entry),
             // The cluster held the memory that this entry changes, and has dropped its delete. The
             // time of that delete is unknown, so it counts as later than a put below the horizon.
             _ => {
@@ -259,6 +290,19 @@ impl HandOver {
             self.overridden_memories.insert((entry.assistant().to_owned(), entry.id().to_owned()));
         }
         Conversion::Remove(Dependencies::for_entry(superseder.0, superseder.1))
+    }
+
+    /// Converts an entry of a memory that only the old disks are known to have created. A dropped delete
+    /// can follow that creation only if it precedes the horizon, as every import does.
+    fn convert_creation(&mut self, entry: Entry<'_>) -> Conversion {
+        if entry.creation() >= self.checkpoints.get_horizon() {
+            return Conversion::Raise;
+        }
+        self.unverified_memories.insert((entry.assistant().to_owned(), entry.id().to_owned()));
+        match self.unverified_policy {
+            Some(UnverifiedPolicy::Create) => Conversion::Raise,
+            Some(UnverifiedPolicy::Omit) | None => Conversion::Remove(Dependencies::default()),
+        }
     }
 
     /// Returns the origin and the frame of a copy of `entry` in the generation of a new add or import.
@@ -291,4 +335,9 @@ impl HandOver {
         let stamp = Stamp { cluster_id: entry.cluster_id(), first_sequence, timestamp };
         (origin.incarnation, builder.finish_frame(stamp))
     }
+}
+
+/// Returns one indented line for each assistant and id.
+fn format_names<'a>(names: impl Iterator<Item = &'a (String, String)>) -> String {
+    names.map(|(assistant, id)| format!("\n  {assistant:?} {id:?}")).collect()
 }
