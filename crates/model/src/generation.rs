@@ -238,7 +238,7 @@ mod tests {
     fn only_an_add_or_import_has_the_public_generation_zero() {
         let import = Generation::IMPORT.with_anchor(build_anchor(10, 9));
         assert_eq!(import.to_public_timestamp(), Timestamp(0));
-        assert_eq!(import.add_steps(1).to_public_timestamp(), build_time(10).next());
+        assert_eq!(import.add_steps(1).to_public_timestamp().0, build_time(10).0 + 1);
         assert_eq!(Generation::from(build_time(10)).to_public_timestamp(), build_time(10));
     }
 }

@@ -70,6 +70,7 @@ pub fn write_change(origin: u64, time: u64, change: &Change, held: &[OwnedEntry]
     let provenance = Some(&Provenance { writer: Some(writer), ..replaced.into() });
     let origin = Origin { incarnation: Incarnation(origin), replica: "r1-1".parse().unwrap() };
     let mut builder = FrameBuilder::new(origin, None);
+    let ancestor = ancestor.filter(|_| operation == OperationKind::Update);
     builder.push_entry_with_history(
         EntryDraft { operation, assistant: "a", id: "m", content: fields.as_content(), ancestor },
         &EntryHistory {

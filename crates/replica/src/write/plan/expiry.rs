@@ -25,7 +25,7 @@ impl Planner<'_> {
             let history = EntryHistory {
                 parents: &self.list_parents(versions.iter().copied()),
                 // Any later put wins over this delete, because it wins over that generation.
-                min_timestamp: versions[0].generation.to_timestamp().next(),
+                min_timestamp: versions[0].generation.add_steps(1).to_timestamp(),
                 ..EntryHistory::default()
             };
             let (operation, assistant) = (OperationKind::Delete, self.assistant);
