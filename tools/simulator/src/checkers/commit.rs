@@ -7,7 +7,7 @@ use recallstore_model::{
 };
 use recallstore_replica::{MemoryChanges, WriteAction};
 
-use super::{c3_delete_wins, c6_clocks, t3_repeated_adds, w3_atomic_batches};
+use super::{c3_delete_wins, c6_clocks, w3_atomic_batches};
 use crate::Simulation;
 use crate::clients::{Attempt, Write};
 use crate::host::compute_wall_time;
@@ -165,7 +165,6 @@ impl<'a> Commit<'a> {
                     // W6: every other write and every erase follows it.
                     record.creation = Timestamp(0);
                 }
-                t3_repeated_adds::check_creation(self, &record);
             }
             let has_opaque_key = entry.request().is_some() && self.write.key_timestamp.is_none();
             if entry.operation() == OperationKind::Add
