@@ -46,8 +46,10 @@ impl Compactor {
         if merges_rows && let Err(error) = self.lsm.merge_row_runs(Some(end)) {
             context.report_storage_error(&error);
         }
-        // A run holds no dead content of its own range, so one run must cover everything.
-        if self.get_first_index_range().end < end {
+        // A run holds no dead content of its own range, so one run must cover everything. It keeps
+        // the ids of its tombstones until it is written after their drop.
+        let needs_merge = self.get_first_index_range().end < end;
+        if needs_merge || self.may_have_dropped_ids() {
             let has_space = self.volume.disk.get_free_bytes()? >= self.count_index_bytes(end);
             // A rebuild could lose the space of the discarded index to new writes.
             self.update_index_purge_marker(if has_space { purge_time.0 } else { 0 })?;
@@ -56,7 +58,11 @@ impl Compactor {
                 context.report_storage_error(&StorageError::DiskFull);
                 return Ok(false);
             }
-            self.lsm.merge_index_runs(Some(end))?;
+            if needs_merge {
+                self.lsm.merge_index_runs(Some(end))?;
+            } else if self.lsm.rewrite_index_run(LogPosition(0))?.is_none() {
+                return Ok(false);
+            }
         }
         let covered = self.get_first_index_range();
         if covered.end < end {
@@ -77,6 +83,14 @@ impl Compactor {
             self.volume.disk.sync_directory(directory)?;
         }
         Ok(true)
+    }
+
+    /// Whether the log drops tombstones, and has lost entries since the first index run was written.
+    fn may_have_dropped_ids(&self) -> bool {
+        let snapshot = self.store.borrow_snapshot();
+        let first_run = snapshot.layout.index_runs.first();
+        snapshot.log.drop_point.horizon > Timestamp(0)
+            && first_run.is_some_and(|run| run.file().count_removed_bytes(&snapshot.log) > 0)
     }
 
     /// Returns an empty range if the index starts with a gap.

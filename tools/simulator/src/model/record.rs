@@ -33,7 +33,12 @@ pub struct Record {
 impl Record {
     /// Builds the record of an entry whose content the model ignores.
     pub fn from_header(entry: Entry<'_>) -> Self {
-        Self::for_replacement(entry, &MemoryChanges::default(), 0)
+        let mut record = Self::for_replacement(entry, &MemoryChanges::default(), 0);
+        if entry.operation() == OperationKind::Delete {
+            // The delete with which a repair replaces an add or import keeps its anchor.
+            record.generation = entry.version().generation;
+        }
+        record
     }
 
     /// Builds the record of an operation that keeps nothing of an earlier version.

@@ -505,3 +505,39 @@ fn an_update_of_a_repeated_erased_add_stays_hidden_and_blocks_no_other_drop() {
     cluster.check_recovery();
     assert_eq!(cluster.get_text(1, &id), Err(NotFound));
 }
+
+/// The partition stops the checkpoints, so the first index run covers the log before the drop.
+#[test]
+fn a_dropped_id_leaves_an_index_run_that_covers_the_whole_log() {
+    let mut drop_count = 0;
+    for checkpoint_count in 3..8 {
+        let mut cluster = start_with_horizon(&[2, 1]);
+        delete_memory(&mut cluster, 0, "drink");
+        (0..checkpoint_count).for_each(|_| run_until_event(&mut cluster, "logging a checkpoint"));
+        cluster.run_for(Duration::from_millis(200));
+        let has_tombstone = read_trace(&cluster, 0, "drink").is_some();
+        cluster.partition_nodes(&[2], UNTIL_HEALED);
+        cluster.run_for(4 * RETENTION);
+        if has_tombstone && read_trace(&cluster, 0, "drink").is_none() {
+            drop_count += 1;
+            assert!(!cluster.is_stored(0, "drink"), "after {checkpoint_count} checkpoints");
+        }
+    }
+    assert!(drop_count > 0);
+}
+
+/// A disk takes the clean time of an old one that it links to, because it can get its versions.
+#[test]
+fn a_snapshot_from_just_after_an_old_disk_returned_is_as_old_as_that_disk() {
+    let mut cluster = start_with_retention(&[3], 10 * RETENTION);
+    let old_snapshot = cluster.copy_disk(2);
+    cluster.run_for(8 * RETENTION);
+    restart_from_image(&mut cluster, 2, &old_snapshot, &Directory::ALL);
+    run_until_event(&mut cluster, "lowering the clean time to that of a peer");
+    cluster.run_for(Duration::from_millis(300));
+    let young_snapshot = cluster.copy_disk(1);
+    cluster.run_for(8 * RETENTION);
+    restart_from_image(&mut cluster, 1, &young_snapshot, &Directory::ALL);
+    cluster.run_for(RETENTION);
+    assert!(matches!(get_readiness(&cluster, 1), Readiness::Obsolete { .. }));
+}
