@@ -9,8 +9,12 @@ The release needs 50,000 new seeds without a failure on one commit, of which 20,
 | 17105659, 17111508 | R3: a node is not ready | [Product](bugs/salvaged-activation-hid-shard.md) | The activation was in a salvage file, so the members of the child never linked. |
 | 17116014 | S3: a node reports a lost write | [Product](bugs/lost-write-acknowledged.md) | A copy was in transit when its receiver answered that it had none. |
 | 1017115834 | M1: a drain is not acknowledged | Simulated operator | The only copy of an activation was wiped, and a removal left one child with one member. The runbook says to add one, but the operator took the split for activated. |
-| 3016200509, 3008201220, 3008202457 | E4: a log keeps a dead entry | Checker | A memory expired during the last compaction, and the checker demanded its removal within the history retention, which E1 forbids. |
+| 3016200509 and six others | E4: a log keeps a dead entry | Checker | A memory expired during the last compaction, and the checker demanded its removal within the history retention, which E1 forbids. |
+| 3000210902 | T3: a repeated add is refused | Checker | A put of the add's id had an earlier key than the add. It was erased, and older than the key lifetime. The checker allowed that refusal only after the delete of an expired memory. |
+| 1000001540 | W1: an acknowledged erase is missing | [Product](bugs/obsolete-disk-counted-as-majority.md) | A recent snapshot counted an obsolete one toward its region's majority. |
 
 **M1.** `the_operator_fills_a_child_whose_activation_was_lost` fails with the former operator. No checker has changed for it.
 
 **E4.** The check compacts again for as long as the previous compaction overlapped the delete of an expired memory, and then demands the same as before. Any other new entry, such as a second merging update, still fails it.
+
+**T3.** A timestamped key may now be refused for any tombstone that is older than both that key and the key lifetime. The former rule did not compare the delete of an expired memory with the key, so it is stricter there. The seed passes on its own commit with only this change.

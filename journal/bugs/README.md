@@ -181,6 +181,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A memory shortage destroyed intact entries](memory-shortage-as-damage.md)
 - [A read of several shards had a `Recall-Time` before its token](merged-read-time-before-its-token.md)
 - [A restore changed the origins of merged memories](new-disk-purged-at-once.md)
+- [An obsolete disk counted toward a region's majority](obsolete-disk-counted-as-majority.md)
 - [An old data directory undid a restore](old-data-directory-undid-restore.md)
 - [An old disk made current ones obsolete](old-disk-made-current-ones-obsolete.md)
 - [Old copies of data directories served deleted memories](old-disks-as-majority.md)

@@ -85,6 +85,7 @@ impl Replicator {
             state: self.get_announced_state(),
             clock: self.clocks.build_clock_report(None),
             is_bootstrapping: table.is_bootstrapping(),
+            may_be_obsolete: self.clean.may_be_obsolete(),
             is_resyncing: self.is_resyncing(),
             is_salvaging: table.is_salvaging(),
             is_disk_full: self.backpressure.is_disk_full(),

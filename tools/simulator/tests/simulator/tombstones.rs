@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use recallstore_model::ErrorCode::NotFound;
+use recallstore_model::ErrorCode::{CatchingUp, NotFound};
 use recallstore_model::ImportOutcome::{self, Created, Deleted, Erased};
 use recallstore_model::{OperationKind, Token};
 use recallstore_replica::{
@@ -236,6 +236,29 @@ fn a_majority_of_disks_from_before_the_first_checkpoint_does_not_serve_either() 
     cluster.run_for(3 * SECOND);
     assert_eq!(get_count("logging a checkpoint"), 0);
     check_obsolete_majority(cluster);
+}
+
+/// Node 1 counted node 0 toward its majority, and then was the ready peer that node 0 needed.
+#[test]
+fn an_obsolete_disk_is_no_majority_with_a_snapshot_that_lacks_the_horizon() {
+    let mut cluster = start_without_checkpoint(&[2, 1], 5 * RETENTION);
+    let old_snapshot = cluster.copy_disk(0);
+    let mut recent_snapshot = cluster.copy_disk(1);
+    delete_memory(&mut cluster, 0, "drink");
+    while get_count("proposing a horizon") == 0 {
+        recent_snapshot = cluster.copy_disk(1);
+        cluster.run_for(SECOND / 10);
+    }
+    cluster.run_for(SECOND);
+    cluster.partition_nodes(&[0, 1], UNTIL_HEALED);
+    restart_from_image(&mut cluster, 0, &old_snapshot, &Directory::ALL);
+    restart_from_image(&mut cluster, 1, &recent_snapshot, &Directory::ALL);
+    cluster.run_for(5 * SECOND);
+    let result = cluster.put_memory(0, "seat", "aisle");
+    cluster.heal_network();
+    cluster.run_for(RETENTION);
+    assert!(matches!(get_readiness(&cluster, 0), Readiness::Obsolete { .. }));
+    assert_eq!(result, Err(CatchingUp));
 }
 
 fn check_obsolete_majority(mut cluster: Simulation) {
