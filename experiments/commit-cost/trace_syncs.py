@@ -4,10 +4,14 @@ Usage: trace_syncs.py BINARY_DIRECTORY RATE SECONDS [OPTIONS OF recallstore-benc
 
 Sync durations are p50, p90, p99 and maximum. The last line has, for each kind of thread and one
 operation, the µs on a CPU, the µs in a run queue, and the context switches.
+With BLOCK=1 it also lists, for each second, the MB that the disk wrote, the discards, and the
+longest write, flush and discard in ms.
 """
 
 import collections
 import json
+import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -16,6 +20,7 @@ from pathlib import Path
 
 WARMUP_SECONDS = 3
 SYNC_EVENTS = "syscalls:sys_enter_fdatasync,syscalls:sys_exit_fdatasync"
+BLOCK_EVENTS = "block:block_rq_issue,block:block_rq_complete"
 
 
 def read_disk() -> list[int]:
@@ -44,9 +49,29 @@ def read_syncs(path: str) -> list[tuple[str, float, float]]:
         now = float(timestamp.rstrip(":"))
         if "enter" in event:
             starts[thread_id] = now
-        elif thread_id in starts:
+        elif "exit" in event and thread_id in starts:
             syncs.append((name, starts[thread_id], 1000 * (now - starts[thread_id])))
     return syncs
+
+
+def print_disk_requests(path: str) -> None:
+    command = ["perf", "script", "-i", path, "-F", "time,event,trace"]
+    output = subprocess.run(command, capture_output=True, text=True).stdout
+    pattern = r"([\d.]+): +block:block_rq_(\w+): \S+ (\w+) .*?\) (\d+) \+ (\d+)"
+    events, starts = re.findall(pattern, output), {}
+    rows: dict[int, dict[str, float]] = collections.defaultdict(lambda: collections.defaultdict(int))
+    for timestamp, event, flags, sector, sector_count in events:
+        now, kind = float(timestamp), "F" if flags == "FF" else flags[0]
+        key = (kind, "" if kind == "F" else sector)
+        if event == "issue":
+            starts[key] = now
+        elif key in starts:
+            row = rows[int(now - float(events[0][0]))]
+            row[kind] = max(row[kind], 1000 * (now - starts.pop(key)))
+            row[f"{kind} MB"] += int(sector_count) * 512e-6
+            row[f"{kind} count"] += 1
+    columns = ["W MB", "D count", "W", "F", "D"]
+    print(" disk", *("/".join(f"{row[name]:.0f}" for name in columns) for row in rows.values()))
 
 
 def main() -> None:
@@ -63,6 +88,7 @@ def main() -> None:
     with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
         duration = float(seconds) - 0.5
         record = ["perf", "record", "-qNB", "-a", "-o", file.name, "-e", SYNC_EVENTS]
+        record += ["-e", BLOCK_EVENTS] if os.environ.get("BLOCK") else []
         recorder = subprocess.Popen([*record, "--", "sleep", str(duration)])
         start, first_disk, before = time.monotonic(), read_disk(), read_threads(replica_ids)
         time.sleep(duration)
@@ -71,6 +97,8 @@ def main() -> None:
         recorder.wait()
         report = json.loads(generator.communicate()[0].splitlines()[0])
         syncs = read_syncs(file.name)
+        if os.environ.get("BLOCK"):
+            print_disk_requests(file.name)
     searches, writes = report["searches"], report["writes"]
     print(
         f"{rate}/s {1e6 / report['correct_per_core_second']:.0f}us",
