@@ -59,7 +59,9 @@ def print_disk_requests(path: str) -> None:
     output = subprocess.run(command, capture_output=True, text=True).stdout
     pattern = r"([\d.]+): +block:block_rq_(\w+): \S+ (\w+) .*?\) (\d+) \+ (\d+)"
     events, starts = re.findall(pattern, output), {}
-    rows: dict[int, dict[str, float]] = collections.defaultdict(lambda: collections.defaultdict(int))
+    rows: dict[int, dict[str, float]] = collections.defaultdict(
+        lambda: collections.defaultdict(int)
+    )
     for timestamp, event, flags, sector, sector_count in events:
         now, kind = float(timestamp), "F" if flags == "FF" else flags[0]
         key = (kind, "" if kind == "F" else sector)
