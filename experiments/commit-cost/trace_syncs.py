@@ -104,7 +104,8 @@ def main() -> None:
     searches, writes = report["searches"], report["writes"]
     print(
         f"{rate}/s {1e6 / report['correct_per_core_second']:.0f}us",
-        f"steal {report['steal_cores']:.2f} search {searches['p50_ms']:.1f}/{searches['p99_ms']:.1f}",
+        f"steal {report['steal_cores']:.2f}",
+        f"search {searches['p50_ms']:.1f}/{searches['p99_ms']:.1f}",
         f"write {writes['p50_ms']:.1f}/{writes['p99_ms']:.1f} by second",
         *(f"{p99:.0f}" for p99 in writes["p99_by_second_ms"]),
     )
