@@ -273,6 +273,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [Process tests required their first attempt to succeed](tests-required-first-attempt.md)
 - [Tokens missed what their response had covered](tokens-missed-what-a-response-covered.md)
 - [A torn write on a full disk is counted as damage](torn-write-counted-as-damage.md)
+- [The TypeScript client dropped the ranges of a long token](typescript-dropped-token-ranges.md)
 - [The TypeScript client ignored or changed some arguments](typescript-ignored-arguments.md)
 - [The TypeScript client's token exceeded nginx's header line](typescript-token-exceeded-nginx-header.md)
 - [The results of a search had no limit in bytes](unbounded-search-results.md)

@@ -84,11 +84,16 @@ export function selectParts(parts: Parts, { requiredIds, preferredIds }: ShardSe
   return selected;
 }
 
-/** Returns one header's worth of the parts that share their shard, if a request may not hold them. */
+/**
+ * Returns one header's worth of the parts that share their shard, if a request may not hold them.
+ * A shard's ranges come last, because a replica drops a range without the signed part of its origin.
+ */
 export function selectPartsToMerge(parts: Parts): Parts {
   if (countBytes(parts) <= MAX_HEADER_TOKEN_BYTES) return [];
   const groups = groupByShard(parts);
-  const shared = [...groups.values()].filter((group) => group.length > 1).flat();
+  const shared = [...groups.values()]
+    .filter((group) => group.length > 1)
+    .flatMap((group) => [...group.filter((part) => !isRange(part)), ...group.filter(isRange)]);
   let byteCount = 0;
   const excessIndex = shared.findIndex((part) => {
     byteCount += part.length + 1;
@@ -128,6 +133,11 @@ function isPlaceholder(part: string): boolean {
 
 function isUnknownPut(part: string): boolean {
   return part.startsWith("AA~");
+}
+
+/** The Rust client names the sequences of its concurrent writes in such parts. */
+function isRange(part: string): boolean {
+  return part.startsWith("AA!");
 }
 
 /** Returns the LEB128 integer at the start of the part's base64url payload. */

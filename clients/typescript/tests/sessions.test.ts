@@ -126,6 +126,20 @@ test("the parts of a burst are merged if they exceed a header beside 512 placeho
   assert.equal(await client.countMemories("ada"), 1);
 });
 
+// A replica drops a range of writes unless the request also has the signed part of its origin.
+test("a range of the Rust client is merged only after the signed parts of its shard", async () => {
+  const signedParts = Array.from({ length: 100 }, (_, index) => `${index}`.padStart(99, "A"));
+  const unsentParts = new Set(signedParts);
+  const unsentCounts: number[] = [];
+  const client = createMockedClient([...signedParts, "AA!7!1!1"], (sent) => {
+    for (const part of sent) unsentParts.delete(part);
+    if (sent.includes("AA!7!1!1")) unsentCounts.push(unsentParts.size);
+    return { token: `merged${unsentParts.size}`, count: 1 };
+  });
+  await client.countMemories("ada");
+  assert.deepEqual(unsentCounts, [0]);
+});
+
 test("an invalid token is reported once", async () => {
   const client = createClient({ token: "invalid" });
   assert.equal((await catchError(client.countMemories("ada"), RefusedError)).code, "invalid_token");
