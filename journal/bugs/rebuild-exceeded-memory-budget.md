@@ -43,4 +43,18 @@ The peaks still exceed the budget, as that of short texts did in 0.4.0. What the
 Later, each piece also reserved 6 MiB for its buffers, and those became smaller. With 60,000 short texts, three peaks were then 65 to 68 MiB: 39 of memtables and reservations, and 24 to 28 of the allocator's free pages.
 Only two such pieces now fit a budget of 64 MiB. The time of that rebuild, and the long texts, were not measured again.
 
+## The allocator's free pages
+
+Free pages were released only near the machine's or the cgroup's limit, never for the budget. During a rebuild they now go once they exceed 1/32 of the budget, which is checked every 20 ms.
+
+| 60,000 short texts, a budget of 64 MiB, builds without LTO | Peak of `RssAnon`, MiB |
+|---|---|
+| Before; four runs | 71 to 77 |
+| Released above 1/8 of the budget; six runs | 63 to 67 |
+| **Above 1/32;** fourteen runs | 60 to 64.4 |
+| `dirty_decay_ms:0`, which keeps no free page; two runs | 56 |
+
+The rest is one piece of 39 MiB, and 11 MiB of the allocator's metadata and holes. That piece is a single segment, which the test writes with a larger budget. Only ending a run inside a segment would bound it.
+One of the fourteen runs still exceeded the budget, so the test remains an expected failure. The time of a rebuild was not compared.
+
 The test is `concurrent_pieces_stay_within_max_bytes`.

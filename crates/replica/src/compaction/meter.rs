@@ -64,6 +64,9 @@ impl GarbageMeter {
         state.backlog = sample.map_or_else(GarbageBacklog::default, |sample| {
             state.debt.compute_backlog(sample, free_bytes, settings)
         });
+        if state.backlog.0 >= 1.0 {
+            tracing::debug!("the garbage in the log has reached its limit");
+        }
     }
 
     /// Records whether the compactor has more work after a step that began with `backlog`.
