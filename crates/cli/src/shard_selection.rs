@@ -1,14 +1,20 @@
 //! The shards that an operations command covers. Their routes concern only the shard of the replica
 //! that answers, so a command sends them to members of each shard.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use recallstore_client::api::ShardDescription;
 use recallstore_client::{Client, Error, ReplicaClient, ShardId};
-use recallstore_model::ShardRange;
+use recallstore_model::{ReplicaName, ShardRange};
+use tokio::time::{Instant, sleep};
 
+use crate::cluster::is_removal_recorded;
 use crate::connection::ClientArguments;
 use crate::output::{join_values, print_diagnostic};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args, Default)]
 pub struct ShardArguments {
@@ -70,14 +76,14 @@ impl ShardArguments {
             let range = ShardRange { start: shard.start, end: shard.end };
             Ok(ShardClient { id: shard.id, range, client: arguments.create_client_for(urls)? })
         };
-        self.fetch_shards(&client).await?.into_iter().map(connect_to_shard).collect()
+        self.fetch_shards(arguments).await?.into_iter().map(connect_to_shard).collect()
     }
 
     /// Returns the shards of `--shard`, or all.
-    pub async fn fetch_shards(&self, client: &Client) -> Result<Vec<ShardDescription>> {
+    pub async fn fetch_shards(&self, arguments: &ClientArguments) -> Result<Vec<ShardDescription>> {
         // A command has a connection to each of up to thousands of members.
         recallstore_server::reserve_file_descriptors();
-        let mut shards = client.list_shards().await?.shards;
+        let mut shards = fetch_shard_map(arguments).await?;
         let known_ids = Vec::from_iter(shards.iter().map(|shard| shard.id));
         for id in &self.shard_ids {
             ensure!(
@@ -103,7 +109,7 @@ impl ReplicaSelection {
             recallstore_server::reserve_file_descriptors();
             return Ok(client.list_replicas());
         }
-        let urls = self.shards.fetch_shards(&client).await?.iter().flat_map(list_urls).collect();
+        let urls = self.shards.fetch_shards(arguments).await?.iter().flat_map(list_urls).collect();
         Ok(arguments.create_client_for(urls)?.list_replicas())
     }
 
@@ -130,6 +136,35 @@ impl ReplicaSelection {
             ));
         }
     }
+}
+
+/// Returns all shards. A removal reaches the map by gossip, so this waits for up to `--timeout`
+/// until the map omits the members that the local cluster has removed. Their URLs must not get the
+/// admin key, so a command could not connect to a shard that still lists one.
+pub async fn fetch_shard_map(arguments: &ClientArguments) -> Result<Vec<ShardDescription>> {
+    let client = arguments.create_client()?;
+    let deadline = Instant::now() + arguments.timeout();
+    loop {
+        let shards = client.list_shards().await?.shards;
+        if find_removed_member(arguments, &shards).is_none() || Instant::now() >= deadline {
+            return Ok(shards);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns a member of `shards` for which no client can be created, because the local cluster has
+/// removed it.
+pub fn find_removed_member(
+    arguments: &ClientArguments,
+    shards: &[ShardDescription],
+) -> Option<ReplicaName> {
+    let mut members = shards.iter().flat_map(|shard| &shard.members);
+    let removed = members.find(|member| {
+        is_removal_recorded(arguments.directory(), member.name)
+            && arguments.create_client_for(vec![member.url.clone()]).is_err()
+    });
+    removed.map(|member| member.name)
 }
 
 /// Sends a request to all `shards` concurrently, and fails if any shard's does.

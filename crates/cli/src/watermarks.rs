@@ -9,7 +9,7 @@ use recallstore_client::api::{ShardDescription, StatusResponse, Watermark};
 use recallstore_model::{Origin, Sequence, VersionVector};
 
 use crate::connection::ClientArguments;
-use crate::shard_selection::list_urls;
+use crate::shard_selection::{fetch_shard_map, list_urls};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -48,6 +48,6 @@ pub async fn wait_for_region(arguments: &ClientArguments, region: &str) -> Resul
         }
         anyhow::Ok(())
     };
-    let shards = arguments.create_client()?.list_shards().await?.shards;
+    let shards = fetch_shard_map(arguments).await?;
     join_all(shards.iter().map(wait_for_shard)).await.into_iter().collect()
 }

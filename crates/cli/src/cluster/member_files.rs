@@ -12,8 +12,10 @@ use recallstore_server::add_split_to_shard_map;
 use tempfile::NamedTempFile;
 use toml_edit::{ArrayOfTables, DocumentMut, Item, Table, value};
 
-use super::directory::LocalReplica;
+use super::directory::{LocalReplica, locate_config};
 use super::{LocalCluster, read_file};
+
+const REMOVED_EXTENSION: &str = "toml.removed";
 
 /// Returns the members that every file of the shard lists. An unacknowledged addition is only in
 /// newer files.
@@ -95,7 +97,7 @@ pub(super) fn record_removal(cluster: &LocalCluster, name: ReplicaName) -> Resul
         let path = &replica.config_path;
         if replica.config.name == name {
             // `cluster up` then skips the directory.
-            fs::rename(path, path.with_extension("toml.removed"))
+            fs::rename(path, path.with_extension(REMOVED_EXTENSION))
                 .and_then(|()| sync_parent(path))
                 .with_context(|| format!("cannot rename {}", path.display()))?;
         } else if replica.config.members.len() > 2 {
@@ -106,6 +108,11 @@ pub(super) fn record_removal(cluster: &LocalCluster, name: ReplicaName) -> Resul
         }
     }
     Ok(())
+}
+
+/// Returns whether `cluster remove` has recorded the removal of `name` in the directory `root`.
+pub fn is_removal_recorded(root: &Path, name: ReplicaName) -> bool {
+    locate_config(root, name).with_extension(REMOVED_EXTENSION).exists()
 }
 
 fn edit_members(path: &Path, edit: impl FnOnce(&mut ArrayOfTables)) -> Result<()> {

@@ -43,7 +43,7 @@ struct MemberReport {
 
 pub async fn run_list_shards(arguments: ListShardsArguments) -> Result<()> {
     let ListShardsArguments { shards, client } = arguments;
-    let shards = shards.fetch_shards(&client.create_client()?).await?;
+    let shards = shards.fetch_shards(&client).await?;
     let reports =
         try_join_all(shards.into_iter().map(|shard| inspect_shard(&client, shard))).await?;
     if client.json {

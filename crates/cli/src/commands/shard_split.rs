@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::{LocalCluster, record_split};
 use crate::connection::ClientArguments;
 use crate::output::{join_values, print_diagnostic, print_json, print_line};
-use crate::shard_selection::list_urls;
+use crate::shard_selection::{find_removed_member, list_urls};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A shorter wait is not reported.
@@ -136,6 +136,9 @@ impl SplitProgress<'_> {
         let maps = responses.into_iter().map(|response| response.shards);
         let shards = maps.map(|shards| select_related(shards, self.id)).max_by_key(Vec::len);
         let shards = shards.expect("there is a response");
+        if let Some(name) = find_removed_member(self.arguments, &shards) {
+            return Ok(Err(format!("{name} (removed, but still in the map)")));
+        }
         self.connect_to_members(&shards)?;
 
         let results = join_all(self.members.iter().map(|(_, each)| each.get_split(self.id))).await;

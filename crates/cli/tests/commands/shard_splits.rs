@@ -108,6 +108,19 @@ fn a_member_joins_a_child_whose_split_the_files_lack() {
     assert_eq!(cluster["r1-4"].read_config()["members"].as_array().unwrap().len(), 3);
 }
 
+/// The local files omit a removed member at once, but the shard map lists it until the next gossip.
+#[test]
+fn commands_succeed_directly_after_a_removal() {
+    let cluster = configure_parent().with_topology(1, 5).with_shard_boundaries(&["m"]);
+    let cluster = cluster.start().unwrap();
+    let run = |line: &str| run_line(&cluster, cluster.directory(), line);
+    run("cluster remove r1-10").expect_success();
+    let table = run("shard list --timeout 60").expect_success();
+    assert!(table.contains("r1-8") && !table.contains("r1-10"), "{table}");
+    run("cluster remove r1-9").expect_success();
+    run_split(&cluster, "shard split s0 --at g --wait").expect_success();
+}
+
 #[test]
 fn an_addition_to_a_child_passes_over_its_detached_sibling() {
     let cluster = configure_parent().start().unwrap();

@@ -17,6 +17,7 @@ use crate::cluster::LocalCluster;
 use crate::cluster::input_files::read_hosts_file;
 use crate::cluster::member_files::list_recorded_members;
 use crate::output::join_values;
+use crate::shard_selection::fetch_shard_map;
 
 /// A shard that can be doubled.
 struct SelectedShard<'a> {
@@ -39,7 +40,7 @@ pub(super) async fn prepare_growth(arguments: &GrowArguments) -> Result<GrowthPl
     let hosts = arguments.hosts_file.as_deref().map(read_hosts_file).transpose()?;
     GrowthPlan::discard_draft(root)?;
     let cluster = LocalCluster::load_existing(root)?;
-    let all_shards = arguments.client.create_client()?.list_shards().await?.shards;
+    let all_shards = fetch_shard_map(&arguments.client).await?;
     let inspections = select_shards(arguments, &all_shards)?.into_iter().map(async |shard| {
         let selected = inspect_shard(arguments, &cluster, shard).await;
         selected.with_context(|| format!("cannot grow shard {}", shard.id))
