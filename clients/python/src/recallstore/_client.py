@@ -3,9 +3,10 @@
 import copy
 import dataclasses
 import functools
+import inspect
 import math
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
-from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar
+from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, get_args
 
 from recallstore._dispatch import Dispatcher
 from recallstore._embedding import Embed, EmbeddingPlan
@@ -82,6 +83,18 @@ class BaseClient(Generic[Transport]):
         return client
 
 
+def set_return_annotation(method: Callable[..., Any], iterator_type: Any = None) -> None:
+    """Makes `help` show the result of `method`, instead of the `Steps` of the operation it wraps.
+
+    With `iterator_type`, the result is such an iterator over the items of the operation's `Page`.
+    """
+    signature = inspect.signature(method)
+    result_type = get_args(signature.return_annotation)[-1]
+    if iterator_type is not None:
+        result_type = iterator_type[get_args(result_type)]
+    vars(method)["__signature__"] = signature.replace(return_annotation=result_type)
+
+
 def wrap_blocking_call(
     operation: Callable[Concatenate[Session, P], Steps[T]],
 ) -> Callable[Concatenate["Client", P], T]:
@@ -91,6 +104,7 @@ def wrap_blocking_call(
             args, kwargs = EmbeddingPlan(operation, args, kwargs).run_blocking(self._embed)
         return self._transport.run_steps(operation(self._session, *args, **kwargs))
 
+    set_return_annotation(run_call)
     return run_call
 
 
@@ -105,6 +119,7 @@ def wrap_blocking_listing(
             yield from page.items
             steps = page.fetch_next() if page.fetch_next else None
 
+    set_return_annotation(iterate_items, Iterator)
     return iterate_items
 
 
@@ -117,6 +132,7 @@ def wrap_async_call(
             args, kwargs = await EmbeddingPlan(operation, args, kwargs).run_async(self._embed)
         return await self._transport.run_steps(operation(self._session, *args, **kwargs))
 
+    set_return_annotation(run_call)
     return run_call
 
 
@@ -134,6 +150,7 @@ def wrap_async_listing(
                 yield item
             steps = page.fetch_next() if page.fetch_next else None
 
+    set_return_annotation(iterate_items, AsyncIterator)
     return iterate_items
 
 
