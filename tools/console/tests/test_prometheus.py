@@ -5,8 +5,13 @@ from pathlib import Path
 
 import aiohttp
 import pytest
+import yaml
 
 ROOT = Path(__file__).parents[3]
+
+
+def read_manual():
+    return "\n".join(path.read_text() for path in ROOT.glob("docs/*.md"))
 
 
 @pytest.mark.asyncio(loop_scope="session")
@@ -27,9 +32,13 @@ async def test_metrics_pass_promtool_and_match_the_alerts_and_the_manual(cluster
     used_names = set(re.findall(r"\b(?:recallstore|process)_\w+", rules))
     assert used_names - set(re.findall(r"^\w+", metrics, re.MULTILINE)) == set()
     names = set(re.findall(r"^# TYPE (\w+)", metrics, re.MULTILINE))
-    assert set(re.findall(r"^# HELP (\w+) \w", metrics, re.MULTILINE)) == names
-    manual = (ROOT / "docs/monitoring.md").read_text()
-    assert set(re.findall(r"`(recallstore_\w+)`", manual)) - names == set()
+    help_texts = dict(re.findall(r"^# HELP (\w+) (\w.*)", metrics, re.MULTILINE))
+    assert set(help_texts) == names
+    assert len(set(help_texts.values())) == len(names)
+    outcomes = set(re.findall(r'outcome="(\w+)"', metrics))
+    assert outcomes
+    assert outcomes - set(re.findall(r"\w+", help_texts["recallstore_requests_total"])) == set()
+    assert set(re.findall(r"`(recallstore_\w+)`", read_manual())) - names == set()
 
 
 def test_every_alert_is_tested_and_documented():
@@ -38,9 +47,15 @@ def test_every_alert_is_tested_and_documented():
 
     expected = find_alert_names("deploy/prometheus/alerts.yml")
     assert find_alert_names("deploy/prometheus/alerts.test.yml") == expected
-    rules = (ROOT / "deploy/prometheus/alerts.yml").read_text().split("- alert: ")[1:]
-    assert [rule for rule in rules if not re.search("description: |runbook: ", rule)] == []
-    critical_names = {rule.split()[0] for rule in rules if "severity: critical" in rule}
+    assert set(re.findall(r"Recallstore(?!Error)[A-Z]\w+", read_manual())) - expected == set()
+    groups = yaml.safe_load((ROOT / "deploy/prometheus/alerts.yml").read_text())["groups"]
+    rules = [rule for group in groups for rule in group["rules"]]
+    for rule in rules:
+        annotations = rule["annotations"]
+        assert rule["labels"]["severity"] in ("warning", "critical"), rule["alert"]
+        assert annotations.get("summary"), rule["alert"]
+        assert annotations.get("description") or annotations.get("runbook"), rule["alert"]
+    critical_names = {rule["alert"] for rule in rules if rule["labels"]["severity"] == "critical"}
     assert find_alert_names("docs/monitoring.md") == critical_names
 
 
