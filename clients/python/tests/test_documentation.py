@@ -1,10 +1,14 @@
+import inspect
+import pydoc
 import re
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import pytest
 from langchain_core.embeddings import DeterministicFakeEmbedding
 
 from clients.python.tests.test_mem0 import install_scripted_models
+from recallstore import AsyncClient, Client, Memory
 from tools.harness.local_cluster import DIMENSION
 
 
@@ -26,4 +30,13 @@ def test_the_assertions_of_the_search_guide_hold(cluster, monkeypatch):
     text = (Path(__file__).parents[3] / "docs/search.md").read_text()
     program = "\n".join(re.findall(r"```python\n(.*?)```", text, re.DOTALL))
     assert "assert" in program
-    exec(program, {"embed": DeterministicFakeEmbedding(size=DIMENSION).embed_query})
+    exec(program, {"embed_text": DeterministicFakeEmbedding(size=DIMENSION).embed_query})
+
+
+@pytest.mark.parametrize(
+    ("client_type", "iterator_type"), [(Client, Iterator), (AsyncClient, AsyncIterator)]
+)
+def test_help_shows_the_results_of_the_methods(client_type, iterator_type):
+    assert inspect.signature(client_type.get_memory).return_annotation == Memory | None
+    assert inspect.signature(client_type.list_memories).return_annotation == iterator_type[Memory]
+    assert "Generator" not in pydoc.render_doc(client_type)
