@@ -201,8 +201,8 @@ The same model read these later changes. It ran nothing for them, and narrowed n
 
 | Change | Verdict | Evidence, and what it misses |
 |---|---|---|
-| E4 accepts the last erase of each quarter of the tombstone retention. | Weaker than E4 | The promise is about ten erases of each assistant, but the exemption has no age limit. A log that kept one erase of every quarter forever would pass. |
-| T3 accepts the refusal of an old erased add. | Slightly weaker than T3 | As for a delete, it takes the age from the timestamp, and not from how long the replica has held the attempt. The erase need not be one that the replica holds, but the memory must be gone there. |
+| E4 accepts the last erase of each quarter of the tombstone retention. | Weaker than E4 | The promise is about ten erases of each assistant, but the exemption has no age limit. A log that kept one erase of every quarter forever would pass. The exemption now ends once a later erase has expired, and `expired-erases-stay` tests that. |
+| T3 accepts the refusal of an old erased add. | Slightly weaker than T3 | As for a delete, it takes the age from the timestamp, and not from how long the replica has held the attempt. The erase need not be one that the replica holds, but the memory must be gone there. It now must hold the erase. |
 | E1 and E5 accept a dropped header of an erased memory. | As strict | Every original member must have held both the version and an erase of it for the retention, and no usable disk may store a version that would return. The drop is now also required. |
 | C1 finds a served entry by its id. | As strict | Fewer versions count as absent. |
 | The test of the plan's limit uses 384 B instead of 1,024 B. | As strict | A dead entry takes 9 B instead of 21 B, so the plan holds slightly fewer entries than before. |

@@ -45,3 +45,12 @@ Old disks that are a cut-off region's majority can lag by two or more checkpoint
 
 The simulator's model compares with the product's type, so T3 has two independent conditions: a creation equals each concurrent one of its kind, and beats a dropped version. The planted bugs `adjacent-anchors-differ` and `all-anchors-overlap` break one each.
 The two regression tests on real processes now cut the link while the checkpoint is in transit, because no delay is left to aim at.
+
+| Run | Result |
+|---|---|
+| 7,000 seeds that drop tombstones: 2,000 each from 1,000,000,000, 1,016,000,000 and 3,000,000,000, and 1,000 from 1,008,000,000 | Three failed, none by a revival. In 3000000218, E4 ran too early after an expiry. In 1000001540, two obsolete disks acknowledged a write, which needs a hand-over. In 1016001728, the new condition counted an import whose only disk had been replaced. |
+| 3,000 plain and expiring seeds, with a temporary patch that gives half of the processes an adjacent anchor | None failed. They merged 4,981 pairs with different horizons, and the 7,000 above only 83. |
+| The black-box check with `--operations --retention 3 --tombstone-retention 4`, without loop devices | All five runs passed, three of them with `--keys`. `scripts/test` now has one. |
+
+The first run with that patch failed three seeds, because the model still dated a repair's delete by its timestamp.
+The earlier conditions of the simulator could not find the bug: its model copied the generation from the entry, and so agreed with the revival.

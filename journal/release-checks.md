@@ -27,7 +27,7 @@ All checks ran again on `91a64ab9`, except the refill. Only the black-box check 
 3. **Two creations of one id fail to merge for 10 s after a checkpoint, not only while it is in transit.** A horizon counts from `effective_at`, so a partition that begins before then separates two generations although both sides hold the record.
    In the black-box runs, the retries of three adds with opaque keys beat their unacknowledged first attempts, which were 2 to 3 s older (T3). That cause is inferred, because no interface shows an add's generation. With equal watermarks on all replicas, an import that was repeated 12 s after the cut then undid an acknowledged patch.
    The manual now states the window. Imports and opaque keys could use a horizon as soon as their replica holds it, which would shrink the window to the transit, but an import could then beat a concurrent add. That was not built.
-   The black-box check has no exemption for this, so it can fail with `--tombstone-retention`, where a horizon is nearly always pending.
+   The black-box check has no exemption for this, so it can fail with `--tombstone-retention`, where a horizon is nearly always pending. [It has since been fixed.](overlapping-generations.md)
 4. **Searches alone slow a backlog by a factor of 4 to 10.** [The pacer's](paced-shipping.md) floor of twice the write rate is zero for an origin that adds nothing, so only its 4 MB/s remain. No backlog starved.
 
    | Searches per second on the source's one event loop | Refill of 381 MB with 0.4.0, s | Paced, s |
