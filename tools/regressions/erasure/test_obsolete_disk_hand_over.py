@@ -9,6 +9,7 @@ from tools.regressions.erasure.test_tombstone_retention import (
     delete_until_dropped,
     wait_until_obsolete,
 )
+from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ApiClient, kill_replicas, run_cli, run_cluster
 
 EXPIRY = "2100-01-01T00:00:00Z"
@@ -162,3 +163,22 @@ async def test_an_old_put_revives_no_memory_whose_delete_is_dropped(tmp_path, is
         await cluster.wait_until_replicated()
         for replica in cluster.replicas:
             assert await client.list_ids(replica) == expected_ids
+
+
+@mark_known_issue("the members accept no entry of an obsolete disk")
+async def test_write_of_obsolete_disks_arrives_without_a_hand_over(tmp_path):
+    options = {"region_count": 2, "replicas_per_region": 2, "tuning": TUNING}
+    async with run_cluster(tmp_path, **options) as cluster:
+        client, member, old = ApiClient(cluster), cluster.replicas[0], cluster.get_region("r2")
+        await client.put_memory(member, DELETED_ID, "tea")
+        await cluster.wait_until_replicated()
+        await swap_disks(old)
+        await delete_until_dropped(cluster)
+        with isolate_region(cluster, "r2"):
+            for replica in old:
+                replica.set_tuning(TUNING | {"tombstone_retention_seconds": 3600})
+            await swap_disks(old)
+            await client.put_memory(old[0], "last", "water")
+        await wait_until_obsolete(cluster, old[0], "--hand-over")
+        with check_promise():
+            assert "last" in await client.list_ids(member)

@@ -4,7 +4,7 @@ import pytest
 
 from tools.regressions.entry_loss import corrupt_entries
 from tools.regressions.known_issues import check_promise, mark_known_issue
-from tools.regressions.support import ApiClient, run_cluster
+from tools.regressions.support import ApiClient, purge_replicas, run_cluster
 
 
 def corrupt_entry(replica):
@@ -16,20 +16,33 @@ def corrupt_segment_header(replica):
     replica.flip_bit_at(path, 0)
 
 
+def corrupt_run_footer(replica):
+    [(path, byte_count), *_] = replica.get_file_sizes("rows").items()
+    assert replica.flip_bit_at(path, byte_count - 1)
+
+
 UNCOUNTED_HEADER = mark_known_issue("a start rewrites a header without counting it")
+UNCOUNTED_FOOTER = mark_known_issue("a start removes an unusable run without counting it")
 
 
 @pytest.mark.parametrize(
-    "corrupt_log", [corrupt_entry, pytest.param(corrupt_segment_header, marks=UNCOUNTED_HEADER)]
+    "corrupt_file",
+    [
+        corrupt_entry,
+        pytest.param(corrupt_segment_header, marks=UNCOUNTED_HEADER),
+        pytest.param(corrupt_run_footer, marks=UNCOUNTED_FOOTER),
+    ],
 )
-async def test_damage_at_start_is_counted(tmp_path, corrupt_log):
+async def test_damage_at_start_is_counted(tmp_path, corrupt_file):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         replica, client = cluster.replicas[0], ApiClient(cluster)
         for text in ("first drink", "second drink", "third drink"):
             await client.put_memory(replica, text.split()[0], text)
         await cluster.wait_until_replicated()
+        if corrupt_file is corrupt_run_footer:
+            await purge_replicas(cluster)
         await replica.kill()
-        corrupt_log(replica)
+        corrupt_file(replica)
         replica.start()
         await cluster.wait_until_replicated()
         assert (await client.get_memory(replica, "second"))["text"] == "second drink"
