@@ -25,6 +25,8 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [The log as the only transaction, and runs named after log ranges](commit-and-derived-runs.md)
 - [The interval between commits](commit-pacing.md)
 - [The cost of committing and replicating](commit-path-cost.md)
+- [Bounding the log's garbage, and background work that yields](compaction-backlog.md)
+- [The token of a session with many requests in flight](concurrent-session-token.md)
 - [Running the test stages concurrently](concurrent-test-stages.md)
 - [A write with an ETag locks its memories on all linked members](conditional-writes.md)
 - [An update whose race was open at its commit is confirmed afterwards](confirmed-updates.md)
@@ -89,6 +91,7 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Old disks hand their writes over through a restore](old-disk-hand-over.md)
 - [One cache, and what it evicts](one-cache.md)
 - [The OpenAPI document](openapi.md)
+- [Creations of one id merge across a checkpoint](overlapping-generations.md)
 - [Overload](overload.md)
 - [Backlogs yield to their source's clients](paced-shipping.md)
 - [Path normalization](path-normalization.md)
@@ -107,6 +110,8 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [One value for readiness](readiness.md)
 - [Rebuild and restart](rebuild-and-restart.md)
 - [The first release checks of 0.5.0](release-checks.md)
+- [The large runs of release 0.5.0](release-runs.md)
+- [The seeds of release 0.5.0](release-seeds.md)
 - [A repair that does not wait for compaction](repair-worker.md)
 - [Pull streams per origin, with one relay per region](replication-protocol.md)
 - [Dividing the replicator into components](replicator-components.md)
@@ -121,11 +126,13 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Keys, the map and the time between shards](shard-gossip.md)
 - [Splitting a shard online](shard-split.md)
 - [Rehearsals of the sharded runs](sharded-rehearsals.md)
+- [The write latency of many replicas on one disk](shared-disk-latency.md)
 - [Bugs found with the simulator](simulator-findings.md)
 - [The deterministic simulator](simulator.md)
 - [Wrong answers that need at most one fault](single-fault-answers.md)
 - [Catch-up over a slow, shared link](slow-links.md)
 - [Requests leave one slow replica, and stay during a general overload](slow-replica-failover.md)
+- [Small clients hedged every expensive request](small-clients.md)
 - [The unexplained seeds with splits and dropped tombstones](split-and-horizon-seeds.md)
 - [The cleanup after a split](split-cleanup.md)
 - [Routing, files and commands across a split](split-routing.md)

@@ -34,7 +34,7 @@ Disk space is still allotted when the group forms, because `statvfs` can block a
 
 - An outdated write commits one group later than before.
 - A large batch is planned whole again. If a peer changes one of its memories meanwhile, that peer's later entries wait for the plan. Before, everything waited, but for at most about 70 ms for each commit.
-- A batch whose plan takes over 1 s can starve while a peer keeps changing one of its memories. Copying had handled that if the changed memories were small.
+- A batch whose plan takes over 1 s can starve while a peer keeps changing one of its memories. Copying had handled that if the changed memories were small. Two later attempts did not reproduce it: batches of 1,000 updates of one memory with 60 kB of metadata committed while a peer patched it.
 
 ## Result
 

@@ -38,6 +38,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [The S7 checker took an entry that was never replicated for the winner](checker-took-unreplicated-entry-for-winner.md)
 - [A cleanup left the sibling's entries in a segment that had returned](cleanup-skipped-returned-segment.md)
 - [A clock test ordered writes that were milliseconds apart](clock-test-ordered-close-writes.md)
+- [Commands for operators failed directly after a removal](commands-failed-after-a-removal.md)
 - [Commands failed for a wrong reason](commands-named-wrong-causes.md)
 - [A committed write was reported as refused](committed-write-reported-as-refused.md)
 - [Concurrent imports of one id mixed](concurrent-imports-mixed.md)
@@ -64,6 +65,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [The documented import line made its memory unsearchable](documented-import-was-unsearchable.md)
 - [Drains on both sides of a partition split the cluster](drains-split-cluster.md)
 - [A dropped delete was reported as lost to a later put](dropped-delete-reported-as-lost.md)
+- [A dropped id stayed in the index](dropped-id-stayed-in-the-index.md)
 - [Replication stopped after a firewall dropped idle connections](dropped-idle-connections.md)
 - [A delete by filter or an export missed writes early in a partition](early-partition-is-unreported.md)
 - [Keywords missed some emoji, and confused others](emoji-and-punctuation-terms.md)
@@ -97,6 +99,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [Two full regions waited for each other's compaction](full-regions-waited-for-each-other.md)
 - [A half-closed connection gets no response](half-closed-connection.md)
 - [A later update exposed half of a batch](half-of-a-batch.md)
+- [A hand-over failed in a cluster that had several shards before the split](hand-over-failed-with-several-shards.md)
 - [A hand-over revived a memory that the old disk had put again](hand-over-revived-a-deleted-memory.md)
 - [A hash collision hid a search result](hash-collision-hid-result.md)
 - [A heal blocked the updates that had worked during the partition](heal-blocked-conditional-writes.md)
