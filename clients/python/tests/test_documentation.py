@@ -1,8 +1,10 @@
 import inspect
 import pydoc
 import re
+import sys
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from langchain_core.embeddings import DeterministicFakeEmbedding
@@ -17,6 +19,9 @@ def test_each_python_snippet_finds_its_memory(path, cluster, monkeypatch, capsys
     monkeypatch.setenv("RECALLSTORE_DIR", str(cluster.directory))
     install_scripted_models(monkeypatch)
     embeddings = DeterministicFakeEmbedding(size=DIMENSION)
+    model = SimpleNamespace(encode=embeddings.embed_documents)
+    models = SimpleNamespace(SentenceTransformer=lambda name: model)
+    monkeypatch.setitem(sys.modules, "sentence_transformers", models)
     text = (Path(__file__).parents[3] / path).read_text()
     snippets = re.findall(r"```python\n(.*?)```", text, re.DOTALL)
     assert snippets
