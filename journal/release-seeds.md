@@ -12,9 +12,18 @@ The release needs 50,000 new seeds without a failure on one commit, of which 20,
 | 3016200509 and six others | E4: a log keeps a dead entry | Checker | A memory expired during the last compaction, and the checker demanded its removal within the history retention, which E1 forbids. |
 | 3000210902 | T3: a repeated add is refused | Checker | A put of the add's id had an earlier key than the add. It was erased, and older than the key lifetime. The checker allowed that refusal only after the delete of an expired memory. |
 | 1000001540 | W1: an acknowledged erase is missing | [Product](bugs/obsolete-disk-counted-as-majority.md) | A recent snapshot counted an obsolete one toward its region's majority. |
+| 3008221664 | W4: a write after the heal gets `index_backlog` | Checker | One frame with the deletes of 23 expired memories had arrived 3 ms earlier, and exceeded four memtables of 1 kB. W5 demands that refusal. |
+| 3016216460 | P1: a new member has missed a split | Fault model | It copied a snapshot from before the split, which then acknowledged a write with it. That needs a hand-over, which is not simulated. |
+| 3008221898 | C2: an update loses to an erase that its session saw | [Product, open](bugs/old-disks-missed-session-read.md) | The update reached a new member that had copied only a snapshot. The token kept one of the reads that all members had held, and not the erase. |
 
 **M1.** `the_operator_fills_a_child_whose_activation_was_lost` fails with the former operator. No checker has changed for it.
 
 **E4.** The check compacts again for as long as the previous compaction overlapped the delete of an expired memory, and then demands the same as before. Any other new entry, such as a second merging update, still fails it.
 
 **T3.** A timestamped key may now be refused for any tombstone that is older than both that key and the key lifetime. The former rule did not compare the delete of an expired memory with the key, so it is stricter there. The seed passes on its own commit with only this change.
+
+**W4.** The first write after the heal may get `index_backlog` only if an expired memory was deleted since the convergence. Its repeat after 1 s must then succeed, as after `overloaded`.
+
+**P1.** The fault model already restored only one snapshot from before a split, because two can acknowledge writes together. A seed that adds members now restores such a disk only as a copy of the files. The other half of the seeds with splits keep their snapshot. For users this is the documented limit of such snapshots.
+
+**C2.** The checker is unchanged, so this known issue can fail further seeds.

@@ -232,8 +232,14 @@ impl Simulation {
                 self.schedule_fault_step(duration, move |this| {
                     // Two snapshots from before a split can acknowledge writes that no other member
                     // gets, so all but the first are copies of the files, which a start recognizes.
+                    // So is the first if a new member can copy it, and be its second copy.
                     if this.observations.splits.has_record_after(&held)
-                        && std::mem::replace(&mut this.operator.has_restored_early_snapshot, true)
+                        && (std::mem::replace(&mut this.operator.has_restored_early_snapshot, true)
+                            || this
+                                .parameters
+                                .faults
+                                .iter()
+                                .any(|each| matches!(each, Fault::AddedMember)))
                     {
                         backup.mark_log_copied();
                     }
