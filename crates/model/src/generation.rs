@@ -26,9 +26,10 @@ const OFFSET_MASK: u64 = (1 << NUMBER_SHIFT) - 1;
 /// one id merge although a checkpoint has reached only one of their replicas. All other pairs compare
 /// by [`Self::to_timestamp`].
 ///
-/// The order is total on the versions of one memory, but not on those of several. A timestamp between
-/// two overlapping horizons is in a checkpoint's cut, so the replica of the lower anchor held that
-/// version and created nothing.
+/// The order is total on the versions of one memory, but not on those of several, or together with
+/// erases. A timestamp between two overlapping horizons is in a checkpoint's cut, so the replica of
+/// the lower anchor held that version and created nothing. A write that creates nothing must
+/// therefore take no new anchor.
 #[derive(Clone, Copy, Default, Pod, Zeroable, Serialize, Deserialize)]
 #[repr(transparent)]
 pub struct Generation(u64);
@@ -56,8 +57,11 @@ impl Anchor {
 }
 
 impl Generation {
-    /// The generation of an import before the first checkpoint, and of an add before disk format 5.
-    pub const IMPORT: Self = Self(0);
+    /// The generation of both adds and imports before disk format 5. It equals [`Self::IMPORT`] and
+    /// [`Self::ADD`], so that the attempts on both sides of an upgrade merge.
+    const FORMAT_4: Self = Self(0);
+    /// The generation of an import before the first checkpoint.
+    pub const IMPORT: Self = Self(ANCHOR_TAG << TAG_SHIFT);
     /// The same for an add. It is above those that repairs of an import start, which are 1 apart.
     pub const ADD: Self = Self(OFFSET_MASK.div_ceil(2));
 
@@ -87,11 +91,11 @@ impl Generation {
     /// Whether an add or import started the generation, and not a put, a delete or a repair.
     #[inline]
     pub fn is_initial(self) -> bool {
-        matches!(self.get_offset(), Some(offset) if offset == Self::IMPORT.0 || offset == Self::ADD.0)
+        matches!(self.get_offset(), Some(offset) if offset == 0 || offset == Self::ADD.0)
     }
 
     pub fn is_import(self) -> bool {
-        self.get_offset() == Some(Self::IMPORT.0)
+        self.get_offset() == Some(0)
     }
 
     /// Returns the time with which the generation compares to the puts and deletes of its id.
@@ -106,7 +110,7 @@ impl Generation {
     /// Returns a time that is at most the `to_timestamp` of each equal or greater generation.
     #[inline]
     pub fn to_lower_bound(self) -> Timestamp {
-        Timestamp(if self.is_tagged() { 0 } else { self.0 })
+        Timestamp(if self.get_offset().is_some() { 0 } else { self.0 })
     }
 
     /// Returns the generation in ETags and traces, where every initial one is zero, so that the
@@ -143,11 +147,15 @@ impl From<Timestamp> for Generation {
 impl Ord for Generation {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        if self.0 == other.0 || !self.is_tagged() && !other.is_tagged() {
-            return self.0.cmp(&other.0);
+        if self.0 == other.0 {
+            return Ordering::Equal;
         }
         match self.get_anchor().zip(other.get_anchor()) {
             Some((own, anchor)) if own.overlaps(anchor) => {
+                let has_format_4 = [self.0, other.0].contains(&Self::FORMAT_4.0);
+                if has_format_4 && self.is_initial() && other.is_initial() {
+                    return Ordering::Equal;
+                }
                 self.get_offset().cmp(&other.get_offset())
             }
             _ => self.to_timestamp().cmp(&other.to_timestamp()),
@@ -232,6 +240,20 @@ mod tests {
     fn generations_with_one_horizon_are_equal_after_any_number_of_checkpoints() {
         let anchor = Anchor { horizon: Timestamp(0), checkpoint_number: 4 };
         assert_eq!(Generation::ADD.with_anchor(anchor), Generation::ADD);
+    }
+
+    #[test]
+    fn a_generation_of_format_4_merges_with_an_add_and_with_an_import() {
+        let old = Generation::from(Timestamp(0));
+        assert!(Generation::ADD > Generation::IMPORT);
+        for new in [Generation::ADD, Generation::IMPORT] {
+            for checkpoint_number in [0, 3] {
+                let new = new.with_anchor(Anchor { horizon: Timestamp(0), checkpoint_number });
+                assert_eq!([old.cmp(&new), new.cmp(&old)], [Ordering::Equal; 2]);
+                assert!(new.add_steps(1) > old);
+            }
+            assert!(new.with_anchor(build_anchor(10, 2)) > old);
+        }
     }
 
     #[test]
