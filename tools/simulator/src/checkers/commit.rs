@@ -111,17 +111,15 @@ impl<'a> Commit<'a> {
         let held = model.find_memory(entry.assistant(), entry.id(), self.held);
         let held =
             held.map(|held| held.winner).filter(|held| !is_import && !tombstones.is_dropped(held));
-        let mut generations = Vec::new();
-        for anchor in tombstones.iter_anchors(self.window.watermarks[0], self.held) {
-            let new = offset.with_anchor(anchor);
-            // T3: a repeat does not replace the memory that its replica holds.
-            generations.push(match held {
-                Some(held) if held.generation.is_initial() => held.generation,
-                Some(held) if held.generation < new => Generation::IMPORT,
-                _ => new,
-            });
+        // T3: a repeat does not replace the memory that its replica holds.
+        match held {
+            Some(held) if held.generation.is_initial() => vec![held.generation],
+            Some(held) if held.generation > Generation::ADD => vec![Generation::ADD],
+            Some(_) => vec![Generation::IMPORT],
+            None => (tombstones.iter_anchors(self.window.watermarks[0], self.held))
+                .map(|anchor| offset.with_anchor(anchor))
+                .collect(),
         }
-        generations
     }
 
     /// Derives the record of each entry from the request and from what the replica held.

@@ -375,6 +375,42 @@ fn a_repeated_add_with_another_horizon_undoes_no_update_or_erase() {
     }
 }
 
+/// A known issue: the snapshots lack two checkpoints, so their anchor does not overlap the current one.
+#[test]
+#[should_panic(expected = "does not merge with")]
+fn an_import_on_old_snapshots_merges_with_its_repeat() {
+    let mut cluster = start_with_retention(&[2, 2], 10 * RETENTION);
+    let snapshots = [0, 1].map(|node| cluster.copy_disk(node));
+    cluster.run_for(7 * RETENTION);
+    cluster.partition_nodes(&[0, 1], UNTIL_HEALED);
+    for (node, snapshot) in snapshots.iter().enumerate() {
+        restart_from_image(&mut cluster, node, snapshot, &Directory::ALL);
+    }
+    cluster.run_for(RETENTION);
+    assert_eq!(import_memory(&mut cluster, 0, "food", "rice"), Created);
+    execute_operation(&mut cluster, 0, build_text_update("food", "bread"));
+    assert_eq!(import_memory(&mut cluster, 2, "food", "rice"), Created);
+    cluster.check_recovery();
+    assert!(cluster.get_text(2, "food").unwrap().ends_with("bread"));
+}
+
+#[test]
+fn the_repeats_of_an_add_below_a_put_stay_ordered_across_checkpoints() {
+    let mut cluster = start_with_horizon(&[2, 1]);
+    let add = cluster.begin_batch(vec![Operation::Add { memory: build_memory("rice") }]);
+    cluster.set_retry_style(add, RetryStyle::OpaqueKey);
+    let id = send_attempt(&mut cluster, add, 0).unwrap().receipts.remove(0).id;
+    for _ in 0..10 {
+        cluster.put_memory(0, &id, "bread").unwrap();
+        run_until_event(&mut cluster, "logging a checkpoint");
+        // A replica that stores an earlier attempt returns its receipt, and writes nothing.
+        cluster.compact_nodes(0..3);
+        send_attempt(&mut cluster, add, 0).unwrap();
+    }
+    cluster.check_recovery();
+    assert!(cluster.get_text(2, &id).unwrap().ends_with("bread"));
+}
+
 #[test]
 fn an_old_disk_that_links_during_a_checkpoint_makes_no_current_disk_obsolete() {
     // Only the first checkpoints whose horizon passes the snapshot's clean time have this effect.
@@ -550,8 +586,10 @@ fn a_dropped_id_leaves_an_index_run_that_covers_the_whole_log() {
 }
 
 /// A disk takes the clean time of an old one that it links to, because it can get its versions.
+/// A known issue: the snapshot has the clean time of the old disk.
 #[test]
-fn a_snapshot_from_just_after_an_old_disk_returned_is_as_old_as_that_disk() {
+#[should_panic(expected = "violation E5: the current disk of node 1 is obsolete")]
+fn a_snapshot_from_just_after_an_old_disk_returned_rejoins_within_the_retention() {
     let mut cluster = start_with_retention(&[3], 10 * RETENTION);
     let old_snapshot = cluster.copy_disk(2);
     cluster.run_for(8 * RETENTION);
@@ -562,5 +600,5 @@ fn a_snapshot_from_just_after_an_old_disk_returned_is_as_old_as_that_disk() {
     cluster.run_for(8 * RETENTION);
     restart_from_image(&mut cluster, 1, &young_snapshot, &Directory::ALL);
     cluster.run_for(RETENTION);
-    assert!(matches!(get_readiness(&cluster, 1), Readiness::Obsolete { .. }));
+    check_no_disk_is_obsolete(&cluster, 0..3);
 }
