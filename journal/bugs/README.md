@@ -216,6 +216,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A recovered put undid a later update](recovered-put-undid-later-update.md)
 - [The recovery of a lost entry undid patches and deletes](recovery-undid-later-writes.md)
 - [A new disk copied erased text from a drained replica](refill-from-drained-replica.md)
+- [A refused export of deletions left its backup open](refused-export-left-backup-open.md)
 - [A batch with region durability ignored the other region's space](region-durable-batch-ignores-space.md)
 - [The release archive lacked the upgrade steps](release-archive-without-changelog.md)
 - [One region's index backlog blocked the purges of all others](remote-backlog-blocked-purges.md)

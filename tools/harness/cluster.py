@@ -29,6 +29,10 @@ DEFAULT_TUNING = {
 SPARE_ENDPOINTS = ("spare-1", "spare-2")
 
 
+class FinalCommandError(Exception):
+    """A command has failed, and a repeat would fail too."""
+
+
 @dataclass(frozen=True)
 class ClusterOptions:
     binary: Path = DEFAULT_BINARY
@@ -185,22 +189,30 @@ class Cluster:
         await self.wait_until(f"success of {method} {path} on {replica.name}", is_accepted)
         return response
 
-    async def run_until_success(self, replica: Replica, *arguments: str | Path) -> str:
-        """Repeats a command of the binary against `replica`, and returns its output."""
+    async def run_until_success(
+        self, replica: Replica, *arguments: str | Path, final_error: str | None = None
+    ) -> str:
+        """Repeats a command of the binary against `replica`, and returns its output.
+
+        Raises `FinalCommandError` if the command fails with a message that has `final_error`.
+        """
         endpoints, output = self.transport.endpoints, b""
 
         async def has_succeeded() -> bool:
             nonlocal output
+            process = await asyncio.create_subprocess_exec(
+                self.binary,
+                *arguments,
+                f"--url={endpoints.urls[replica.name]}",
+                env=os.environ | {"RECALLSTORE_API_KEY": endpoints.api_key},
+                stdout=asyncio.subprocess.PIPE,
+                stderr=asyncio.subprocess.PIPE,
+            )
+            output, diagnostics = await process.communicate()
             with (self.directory / "commands.log").open("ab") as error_file:
-                process = await asyncio.create_subprocess_exec(
-                    self.binary,
-                    *arguments,
-                    f"--url={endpoints.urls[replica.name]}",
-                    env=os.environ | {"RECALLSTORE_API_KEY": endpoints.api_key},
-                    stdout=asyncio.subprocess.PIPE,
-                    stderr=error_file,
-                )
-            output, _ = await process.communicate()
+                error_file.write(diagnostics)
+            if process.returncode and final_error and final_error.encode() in diagnostics:
+                raise FinalCommandError(diagnostics.decode())
             return process.returncode == 0
 
         await self.wait_until(f"success of {arguments} on {replica.name}", has_succeeded)

@@ -15,7 +15,7 @@ import orjson
 from tools.blackbox.driver.faults import FaultInjector
 from tools.blackbox.driver.probes import ASSISTANT, wait_for_write
 from tools.blackbox.driver.session import build_route
-from tools.harness.cluster import Cluster, start_cluster
+from tools.harness.cluster import Cluster, FinalCommandError, start_cluster
 from tools.harness.disk import run_command
 from tools.harness.recording import Json, get_tenant
 from tools.harness.replica import Replica
@@ -64,7 +64,8 @@ class Backups:
         path = await self._take_backup()
         export = await self._export_deletions(path)
         await self._record_restore(path, None)
-        await self._record_restore(path, export)
+        if export:
+            await self._record_restore(path, export)
         return True
 
     async def restore_after_compaction(self) -> bool:
@@ -123,14 +124,26 @@ class Backups:
         self._latest_path = path
         return path
 
-    async def _export_deletions(self, backup: Path) -> Json:
-        """Returns bounds of the watermark at which the second, incremental export ended."""
-        cluster = self._cluster
+    async def _export_deletions(self, backup: Path) -> Json | None:
+        """Returns bounds of the watermark at which the second, incremental export ended.
+
+        Returns None if an export is refused as too late, which it may be only after the retention.
+        """
+        cluster, previous_start_time = self._cluster, self._latest_start_time
+        retention_s = cluster.options.tuning.get("tombstone_retention_seconds", math.inf)
         arguments = "export-deletions", backup.with_suffix(".deletions"), f"--since={backup}"
         for source in self._injector.rng.choices(cluster.replicas, k=2):
             await self._injector.sleep_interval()
-            minimum = await cluster.fetch_synced_watermark(source)
-            await cluster.run_until_success(source, "backup", *arguments)
+            start_time, minimum = time.monotonic(), await cluster.fetch_synced_watermark(source)
+            try:
+                await cluster.run_until_success(
+                    source, "backup", *arguments, final_error="take a new backup"
+                )
+            except FinalCommandError:
+                gap_s = time.monotonic() - previous_start_time
+                assert gap_s >= retention_s, f"E5: an export was refused after only {gap_s:.1f} s"
+                return None
+            previous_start_time = start_time
         await cluster.wait_until_replicated()
         maximum = (await cluster.wait_until_ready(source))["watermark"]
         return {"minimum_watermark": minimum, "maximum_watermark": maximum}

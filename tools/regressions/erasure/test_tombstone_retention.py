@@ -183,9 +183,11 @@ async def test_a_recent_backup_restores_and_an_old_one_needs_a_new_cluster(tmp_p
         await cluster.run_until_success(first, "backup", "create", old_backup)
         await delete_until_dropped(cluster)
         export = "backup", "export-deletions", tmp_path / "deletions", "--since"
-        result = await run_cli(cluster, first, *export, old_backup)
-        assert result.returncode != 0
-        assert "take a new backup" in result.stderr
+        # A replica has at most eight open backups, so each refused export must close its own.
+        for _ in range(9):
+            result = await run_cli(cluster, first, *export, old_backup)
+            assert result.returncode != 0
+            assert "take a new backup" in result.stderr
 
         # The horizon stays while a member is down.
         await restored.kill()

@@ -147,17 +147,11 @@ async fn export_shard(
     let is_corrupt = corrupt.is_some();
     let download = Download::open(arguments, shard, exported.iter().collect(), corrupt).await?;
     let mut source = download.backup.source.clone();
-    ensure!(
-        is_same_cluster(&source, &backup.header.source),
-        "{} is a backup of another cluster, or is older than this cluster's restore",
-        backup.path.display()
-    );
-    ensure!(
-        !download.backup.may_lack_deletes,
-        "the last export for {} is older than the tombstone retention, so the cluster may have \
-         dropped deletes that it lacks; take a new backup, and export its deletions to a new path",
-        backup.path.display()
-    );
+    if let Err(error) = check_source(&download, &backup) {
+        // A replica limits its open backups, and the next command may be `backup create`.
+        download.close_backup().await;
+        return Err(error);
+    }
     let watermark = if is_corrupt {
         // The next export may read an intact copy of what a corrupt log lacks.
         exported.clone()
@@ -221,4 +215,20 @@ async fn export_shard(
     writer.publish_file()?;
     download.losses.iter().for_each(|loss| print_diagnostic(&format!("warning: {loss}")));
     Ok((encoder.count_deletions(), created_at))
+}
+
+/// Fails unless `download` has all deletions that `backup` and its last export lack.
+fn check_source(download: &Download, backup: &ArchiveReader) -> Result<()> {
+    ensure!(
+        is_same_cluster(&download.backup.source, &backup.header.source),
+        "{} is a backup of another cluster, or is older than this cluster's restore",
+        backup.path.display()
+    );
+    ensure!(
+        !download.backup.may_lack_deletes,
+        "the last export for {} is older than the tombstone retention, so the cluster may have \
+         dropped deletes that it lacks; take a new backup, and export its deletions to a new path",
+        backup.path.display()
+    );
+    Ok(())
 }
