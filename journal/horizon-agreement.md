@@ -15,7 +15,7 @@ The first must be admitted, and the second must not. So this is an atomic commit
 | Proposed | All members are connected and clean at it, and the previous proposal is decided. | admitted after an abort, or deferred |
 | Prepared | All members have stored the proposal. | obsolete |
 | Committed | All members have stored that it is prepared. Only now can a checkpoint name it. | obsolete |
-| Aborted | It meets such a peer, and has not seen the proposal prepared. | admitted |
+| Aborted | It meets such a peer or [is one itself](bugs/proposer-waited-for-removed-member.md), and has not seen the proposal prepared. | admitted |
 
 - A member that has not seen the proposal prepared knows that it is not committed, so it aborts by itself, also in a partition.
 - That holds only for a current disk. A process therefore aborts, or reports a stored abort, only after it has had a hello from every member since its start. One current disk among them shows any prepared horizon.

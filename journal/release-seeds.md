@@ -15,6 +15,9 @@ The release needs 50,000 new seeds without a failure on one commit, of which 20,
 | 3008221664 | W4: a write after the heal gets `index_backlog` | Checker | One frame with the deletes of 23 expired memories had arrived 3 ms earlier, and exceeded four memtables of 1 kB. W5 demands that refusal. |
 | 3016216460 | P1: a new member has missed a split | Fault model | It copied a snapshot from before the split, which then acknowledged a write with it. That needs a hand-over, which is not simulated. |
 | 3008221898 | C2: an update loses to an erase that its session saw | [Product, open](bugs/old-disks-missed-session-read.md) | The update reached a new member that had copied only a snapshot. The token kept one of the reads that all members had held, and not the erase. |
+| 3010500981 | M1: a drain is not acknowledged | [Product](bugs/proposer-waited-for-removed-member.md) | The proposer of a horizon deferred all its links until removed members had greeted it. |
+| 3010501013 | E5: a disk stores a version below a delete | Checker | That delete had one copy, and was declared lost. An erase hid the version. |
+| 3000500104 | E1: a range is rewritten wrongly | Checker | The range depended on an update that the model had given up together with its lost delete. |
 
 **M1.** `the_operator_fills_a_child_whose_activation_was_lost` fails with the former operator. No checker has changed for it.
 
@@ -27,3 +30,7 @@ The release needs 50,000 new seeds without a failure on one commit, of which 20,
 **P1.** The fault model already restored only one snapshot from before a split, because two can acknowledge writes together. A seed that adds members now restores such a disk only as a copy of the files. The other half of the seeds with splits keep their snapshot. For users this is the documented limit of such snapshots.
 
 **C2.** The checker is unchanged, so this known issue can fail further seeds.
+
+**E5 and E1.** The check of the clean time now ignores a delete that the model has given up as lost, as all reads do. A range may depend on a superseder that was given up after the range's entry had been removed, as it already could on one that was declared lost then.
+
+The seeds of W4, P1, E5 and E1 pass on their own commits with these changes.

@@ -196,6 +196,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [An update was served before a parent from an unannounced origin](parent-of-unannounced-origin.md)
 - [A shard that was paused during a revocation accepted the key after it resumed](paused-shard-accepted-a-revoked-key.md)
 - [The check of the planted bugs corrupted its own tree](planted-bugs-applied-with-fuzz.md)
+- [The proposer of a horizon waited forever for a removed member](proposer-waited-for-removed-member.md)
 - [The text of an import was misreported after an update of its embedding](protected-import-text-misreported.md)
 - [A purge wrote an oversized segment](purge-wrote-oversized-segment.md)
 - [A put in transit undid a later update of its session](put-in-transit-undid-update.md)

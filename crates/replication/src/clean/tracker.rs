@@ -264,15 +264,14 @@ impl CleanTracker {
         if other.is_below(own.horizon.get_min_clean_time()) {
             return Err(CleanRefusal::PeerDiskObsolete);
         }
-        if let Some(proposed) = own.horizon.find_undecided()
-            && other.is_below(proposed)
-            && own.get_time() >= proposed
-        {
-            if !self.has_greeted_all_members(table) {
-                return Err(CleanRefusal::HorizonUndecided);
-            }
+        let Some(proposed) = own.horizon.find_undecided() else { return Ok(()) };
+        let would_lower_time = other.is_below(proposed) && own.get_time() >= proposed;
+        // The disk below the proposal aborts too, because the other may await a removed member.
+        if (would_lower_time || own.is_below(proposed)) && self.has_greeted_all_members(table) {
             tracing::debug!("aborting a proposed horizon");
             self.state.horizon.aborted = proposed;
+        } else if would_lower_time {
+            return Err(CleanRefusal::HorizonUndecided);
         }
         Ok(())
     }

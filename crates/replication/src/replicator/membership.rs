@@ -301,9 +301,10 @@ impl Replicator {
 
 #[cfg(test)]
 mod tests {
-    use recallstore_model::{Incarnation, Origin};
+    use recallstore_model::{Incarnation, Origin, Timestamp};
 
     use super::*;
+    use crate::{CleanState, CleanTime, HorizonVote};
 
     fn build_member(name: &str, region: &str) -> Member {
         let (name, region) = (name.parse().unwrap(), region.to_owned());
@@ -330,5 +331,28 @@ mod tests {
                 Vec::from_iter(replicator.iter_members().map(|member| member.name.as_str()));
             assert_eq!(names, ["kept", "own"]);
         }
+    }
+
+    /// The proposer waited for the hello of a removed member, and only a link could bring that removal.
+    #[test]
+    fn a_disk_below_a_proposed_horizon_aborts_it() {
+        let members = ["proposer", "lowered", "removed"].map(|name| build_member(name, "a"));
+        let start_replicator = |index: usize, member_count, clean_time, proposed| {
+            let origin = Origin { incarnation: Incarnation(1), replica: members[index].name };
+            let ((settings, durable, now), members) =
+                (Default::default(), &members[..member_count]);
+            let mut replicator =
+                Replicator::new(settings, origin, members, durable, Default::default(), now);
+            let clean = Some(CleanTime { time: Timestamp(clean_time), ..CleanTime::default() });
+            let horizon = HorizonVote { proposed: Timestamp(proposed), ..HorizonVote::default() };
+            replicator.set_clean_state(CleanState { clean, horizon }, false);
+            replicator
+        };
+        let (mut proposer, mut lowered) =
+            (start_replicator(0, 3, 20, 20), start_replicator(1, 2, 10, 0));
+        let result = proposer.admit_peer(&lowered.build_greeting(members[0].name));
+        assert!(matches!(result, Err(AdmissionError::HorizonUndecided(_))), "{result:?}");
+        lowered.admit_peer(&proposer.build_greeting(members[1].name)).unwrap();
+        proposer.admit_peer(&lowered.build_greeting(members[0].name)).unwrap();
     }
 }

@@ -48,6 +48,8 @@ pub fn check_clean_time(simulation: &Simulation, node: usize, entry: Entry<'_>) 
         versions.take_while(|other| other.get_rank() > record.get_rank()).find(|other| {
             other.get_operation() == OperationKind::Delete
                 && !model.successors.contains(&other.get_id())
+                // A delete that was lost without a verified header hides nothing.
+                && !model.dropped.contains(&other.get_id())
         });
     let Some(delete) = latest_delete else { return };
     let clean_time = simulation.nodes[node].disk.lock().image.get_clean_time();
