@@ -64,6 +64,9 @@ impl Generation {
     pub const IMPORT: Self = Self(ANCHOR_TAG << TAG_SHIFT);
     /// The same for an add. It is above those that repairs of an import start, which are 1 apart.
     pub const ADD: Self = Self(OFFSET_MASK.div_ceil(2));
+    /// The generation of a repeated add whose replica holds a put or delete of its id. It is below all
+    /// others and equals none, so any number of such repeats keeps the order transitive.
+    pub const SUPERSEDED_ADD: Self = Self(Self::IMPORT.0 | NUMBER_MASK << NUMBER_SHIFT);
 
     /// Moves [`Self::IMPORT`] or [`Self::ADD`] above the tombstones before the horizon of `anchor`.
     pub fn with_anchor(self, anchor: Anchor) -> Self {
@@ -151,6 +154,8 @@ impl Ord for Generation {
             return Ordering::Equal;
         }
         match self.get_anchor().zip(other.get_anchor()) {
+            Some(_) if self.0 == Self::SUPERSEDED_ADD.0 => Ordering::Less,
+            Some(_) if other.0 == Self::SUPERSEDED_ADD.0 => Ordering::Greater,
             Some((own, anchor)) if own.overlaps(anchor) => {
                 let has_format_4 = [self.0, other.0].contains(&Self::FORMAT_4.0);
                 if has_format_4 && self.is_initial() && other.is_initial() {
@@ -253,6 +258,18 @@ mod tests {
                 assert!(new.add_steps(1) > old);
             }
             assert!(new.with_anchor(build_anchor(10, 2)) > old);
+        }
+    }
+
+    #[test]
+    fn a_superseded_add_is_below_every_other_generation() {
+        let anchored = Generation::IMPORT.with_anchor(build_anchor(10, NUMBER_MASK));
+        let put = Generation::from(build_time(0));
+        for other in [Generation::FORMAT_4, Generation::IMPORT, Generation::ADD, anchored, put] {
+            assert!(
+                Generation::SUPERSEDED_ADD < other
+                    && other.cmp(&Generation::SUPERSEDED_ADD).is_gt()
+            );
         }
     }
 

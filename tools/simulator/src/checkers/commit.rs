@@ -114,8 +114,7 @@ impl<'a> Commit<'a> {
         // T3: a repeat does not replace the memory that its replica holds.
         match held {
             Some(held) if held.generation.is_initial() => vec![held.generation],
-            Some(held) if held.generation > Generation::ADD => vec![Generation::ADD],
-            Some(_) => vec![Generation::IMPORT],
+            Some(_) => vec![Generation::SUPERSEDED_ADD],
             None => (tombstones.iter_anchors(self.window.watermarks[0], self.held))
                 .map(|anchor| offset.with_anchor(anchor))
                 .collect(),
