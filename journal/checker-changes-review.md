@@ -209,3 +209,24 @@ The same model read these later changes. It ran nothing for them, and narrowed n
 | `overload_moves_only_the_refused_request_and_further_rounds_need_budget` starts a second client. | Weaker | That client has no budget from the start, so the test no longer shows that a further round uses up the budget. |
 | `the_cache_gets_what_the_other_parts_leave` allows 500 checks for an excess of 300 MiB. | Follows the new policy | The final capacity is as exact. A new test requires an immediate eviction above the critical size. |
 | `test_balancer.py` requires `r1-6` among the members, instead of last. | As strict | It now also requires the addition and the removal on each other member of the shard. |
+
+## The changes for release 0.5.0
+
+A model that wrote none of these changes compared each with its promise. They are all changes since 9cef42e3 that accept more, or that alter the simulator's faults or operator.
+
+| Change | Verdict | Evidence, and what it misses |
+|---|---|---|
+| I2's exemption `is_lost_with_origin` | As strict | P1 promises nothing for an unacknowledged write except that it ends on all replicas of its shard or on none. W1 still requires each acknowledged one, and P1 requires that the sibling removes its copy. It does not ask how the origin left, but a drain that relied on the sibling fails M2. |
+| The model orders generations with the product's type. | Was weaker, narrowed | It agreed with [a cycle that aborted replicas](bugs/repeated-adds-formed-a-cycle.md). T3 now requires a transitive order at each add. |
+| E5 accepts the generations of all anchors that the replica can have had. | Was weaker, narrowed | It compared with the new equality, and so accepted the horizon of an adjacent checkpoint, which the former check refused. A creation must now have the exact horizon. |
+| T3 ignores a concurrent creation that no disk has. | Was weaker, narrowed | It looked only at synced bytes, and so also ignored a hedged attempt before its sync. It now looks at all bytes of the logs. |
+| T3 accepts the refusal of a timestamped add for any old tombstone that precedes its key. | Was weaker, narrowed | A superseded tombstone sufficed. It must now be in the memory's current generation. |
+| E4 compacts again while expired memories are deleted. | As strict | The last check is unchanged, and E1 forbids the earlier removal. A needless merging update would pass if it overlapped such a delete. |
+| E4 ends the exemption of an erase once a later one has expired. | Stricter | It uses the drop point from before the compaction, so it is lenient by one pass. |
+| W4 accepts one `index_backlog` after the heal if an expired memory was deleted. | Slightly weaker than W5 | It does not compare the size of those deletes with the limit. The repeat after 1 s must succeed, so only a short false refusal would pass. |
+| The operator fills a child whose activation was lost. | Follows the runbook | It acts only on what all related members report, and no checker changed. |
+| A seed that adds members restores a disk from before a split only as a copy. | Follows a documented limit | The limit needs a partition, but the fault is also removed where none occurs. The seeds without added members keep it. For users, one such snapshot and a new member suffice to need a hand-over. |
+| W1 refuses the range of a lost entry as a second copy. | Stricter | |
+| The tests of the hand-over pass `--unverified`. | As strict | They also require the refusal without it, and the exact list of memories. |
+| The two regression tests of concurrent creations cut the link during a checkpoint. | Slightly weaker | They require different watermarks, but not different horizons, so a run can pass without the case. The simulator's scenarios require it. |
+| Two tests lose their expected-failure marker, and the scenario of the early obsolete snapshot gains one. | Stricter | That scenario asserted the bug as the expected result. |

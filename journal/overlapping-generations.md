@@ -30,8 +30,9 @@ Two facts of the existing protocol make that exact:
 2. **A dropped version and a new creation differ by at least two.** The version is in the cut of some checkpoint n, so its own number is below n. Only a later checkpoint names that horizon, and the replica holds that one before it drops.
 
 The earlier proof assumed one fixed order of all versions. This order is transitive only on the versions that one id can have. A put or delete between two adjacent horizons would form a cycle, but it is in the earlier checkpoint's cut, so neither replica would have created the id.
-Two consequences needed code:
+Three consequences needed code:
 
+- A repeat that loses to a put or delete takes no anchor. [The first version missed this.](bugs/repeated-adds-formed-a-cycle.md)
 - The delete with which a repair replaces a lost add was dated 1 ns above that add, and so lay between the horizons. It now keeps the anchor.
 - A view of the index compares generations of different ids with a bound. It uses `to_lower_bound` for that.
 

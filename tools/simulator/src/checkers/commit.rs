@@ -101,11 +101,12 @@ impl<'a> Commit<'a> {
         self.attempts.iter().all(|attempt| attempt.request.options.is_first_attempt)
     }
 
-    /// Lists the generations that the add or import `entry` can have. They count from the checkpoints
-    /// that its replica held.
-    fn list_initial_generations(&self, entry: Entry<'_>) -> Vec<Generation> {
+    /// Whether the add or import `entry` has a generation that it can have. A new one counts from the
+    /// checkpoints that its replica held.
+    fn has_valid_generation(&self, entry: Entry<'_>) -> bool {
         let (model, tombstones) =
             (&self.simulation.model, &self.simulation.observations.tombstones);
+        let actual = entry.version().generation;
         let is_import = matches!(self.write.input.action, WriteAction::Import(_));
         let offset = if is_import { Generation::IMPORT } else { Generation::ADD };
         let held = model.find_memory(entry.assistant(), entry.id(), self.held);
@@ -113,11 +114,12 @@ impl<'a> Commit<'a> {
             held.map(|held| held.winner).filter(|held| !is_import && !tombstones.is_dropped(held));
         // T3: a repeat does not replace the memory that its replica holds.
         match held {
-            Some(held) if held.generation.is_initial() => vec![held.generation],
-            Some(_) => vec![Generation::SUPERSEDED_ADD],
+            Some(held) if held.generation.is_initial() => actual == held.generation,
+            Some(_) => actual == Generation::SUPERSEDED_ADD,
+            // Equality alone would accept the horizon of an adjacent checkpoint.
             None => (tombstones.iter_anchors(self.window.watermarks[0], self.held))
                 .map(|anchor| offset.with_anchor(anchor))
-                .collect(),
+                .any(|new| actual == new && actual.to_timestamp() == new.to_timestamp()),
         }
     }
 
@@ -150,12 +152,11 @@ impl<'a> Commit<'a> {
                 None => Record::for_replacement(entry, &changes, dimension),
             };
             if entry.operation() == OperationKind::Add {
-                let (actual, allowed) =
-                    (entry.version().generation, self.list_initial_generations(entry));
+                let actual = entry.version().generation;
                 require!(
                     "E5",
-                    allowed.contains(&actual),
-                    "{entry:?} has generation {actual:?}, not one of {allowed:?}"
+                    self.has_valid_generation(entry),
+                    "{entry:?} has the wrong generation {actual:?}"
                 );
                 record.generation = actual;
                 if matches!(self.write.input.action, WriteAction::Import(_)) {
