@@ -1,5 +1,6 @@
-//! The maxima of a chunk's records, with which a read skips the chunk.
+//! The minima and maxima of a chunk's records, with which a read skips the chunk.
 
+use itertools::Itertools;
 use recallstore_model::{DateTime, Incarnation, Sequence};
 use smallvec::SmallVec;
 
@@ -7,6 +8,7 @@ use super::ChunkData;
 
 /// Covers every slot, whether or not it wins in some view.
 pub(crate) struct ChunkStatistics {
+    pub earliest_update: DateTime,
     pub latest_update: DateTime,
     /// One for each origin that has an entry in the chunk.
     pub last_entries: SmallVec<[LastEntry; 1]>,
@@ -33,7 +35,8 @@ impl ChunkStatistics {
                 }
             }
         }
-        let latest_update = data.slots.iter().map(|slot| slot.updated_at).max().unwrap_or_default();
-        Self { latest_update, last_entries }
+        let dates = data.slots.iter().map(|slot| slot.updated_at);
+        let (earliest_update, latest_update) = dates.minmax().into_option().unwrap_or_default();
+        Self { earliest_update, latest_update, last_entries }
     }
 }

@@ -25,6 +25,28 @@ fn the_newest_memories_of_a_large_assistant_fit_a_non_blocking_call() {
 }
 
 #[test]
+fn a_late_page_of_the_newest_memories_skips_the_chunks_before_its_cursor() {
+    let (mut store, cache) = create_store();
+    // The numbers have equal lengths, so their ids ascend with their dates.
+    put_memories(&mut store, 100_000..160_000);
+    store.flush_oldest_memtable();
+    let view = get_view(&store, &cache, "a");
+    let list_page = |order, cursor, limit, mode| {
+        let mut listing = Listing::new(order, cursor, limit, None, &store, mode);
+        listing.scan_view(&view).unwrap();
+        listing.finish().unwrap()
+    };
+    let cursor = list_page(ListOrder::Id, None, 5001, ExecutionMode::Blocking).next_cursor;
+    // This computes the chunks' statistics.
+    list_page(ListOrder::Newest, None, 1, ExecutionMode::Blocking);
+    // A non-blocking call may visit 50,000 slots, and 55,000 precede the cursor.
+    let entries =
+        list_page(ListOrder::Newest, cursor.as_ref(), 3, ExecutionMode::NonBlocking).entries;
+    let ids = Vec::from_iter(entries.iter().map(|entry| entry.as_entry().id()));
+    assert_eq!(ids, ["104999", "104998", "104997"]);
+}
+
+#[test]
 fn the_last_entries_of_a_view_take_one_step_for_each_chunk() {
     let (mut store, cache) = create_store();
     put_memories(&mut store, 0..5000);
