@@ -108,3 +108,25 @@ async def test_a_large_assistant_that_is_written_is_not_loaded_for_each_search(t
         await asyncio.gather(*writers, return_exceptions=True)
         view_bytes = sum(replica.get_file_sizes("index").values()) / len(clients)
         assert (count_read_bytes(replica) - initial_bytes) / view_bytes < SEARCH_COUNT / 20
+
+
+async def test_a_list_of_assistants_reads_only_the_first_part_of_a_large_one(tmp_path):
+    async with run_cluster(tmp_path) as cluster:
+        replica, client = cluster.replicas[0], ApiClient(cluster, "large")
+        # A scan loads only its first 100 assistants into the cache, and reads later ones in parts.
+        small_names = [f"a{index:03}" for index in range(100)]
+        for name in small_names:
+            await ApiClient(cluster, name).put_memory(replica, "m", "tea")
+        # The index holds metadata of this size, so the assistant has about ten parts of 2 MiB.
+        memory = {"text": "tea", "metadata": dict.fromkeys("abcdefg", "x" * 240)}
+        for batch_index in range(12):
+            ids = (f"m{batch_index}-{index}" for index in range(1000))
+            await client.commit_batch(replica, [{"op": "put", "id": id, **memory} for id in ids])
+        await purge_replicas(cluster)
+        index_bytes = sum(replica.get_file_sizes("index").values())
+        assert index_bytes > 16 << 20
+
+        initial_bytes = count_read_bytes(replica)
+        page = await client.send_until_ok(replica, "GET", "/v1/assistants?limit=200")
+        assert page["assistants"] == [*small_names, "large"]
+        assert count_read_bytes(replica) - initial_bytes < index_bytes / 3
