@@ -230,3 +230,5 @@ A model that wrote none of these changes compared each with its promise. They ar
 | The tests of the hand-over pass `--unverified`. | As strict | They also require the refusal without it, and the exact list of memories. |
 | The two regression tests of concurrent creations cut the link during a checkpoint. | Slightly weaker | They require different watermarks, but not different horizons, so a run can pass without the case. The simulator's scenarios require it. |
 | Two tests lose their expected-failure marker, and the scenario of the early obsolete snapshot gains one. | Stricter | That scenario asserted the bug as the expected result. |
+
+One run of the black-box check failed S7, because it audited a replica 0.9 s after a loss was declared and 0.4 s before that replica had rewritten its corrupt segment. `accept_loss` now waits for those repairs, within the run's timeout. The reviewing model made that change, and no other has read it.

@@ -16,7 +16,7 @@ It compares gets, lists, searches and audits, and requires a conflict for each l
 | After the fixes: a cluster that splits, with rounds in the parent and in both children | No violation in 14,000 reads |
 | A hand-over of 420 combinations of shared, old and current writes, with each value of `--unverified` | Nothing was revived or lost without being listed. The list also names adds that the old disk itself had erased, which stay erased. |
 
-Lost entries and removed members were not part of these runs. The oracle's first alarms were its own faults: it had ordered the writes of two regions by the wall clock, and had compared entry ids while a merging update was in transit.
+Lost entries and removed members were only part of one black-box run with `--operations`, whose single alarm was [a race of the harness](checker-changes-review.md#the-changes-for-release-050). The oracle's first alarms were its own faults: it had ordered the writes of two regions by the wall clock, and had compared entry ids while a merging update was in transit.
 
 ## What the code shows
 

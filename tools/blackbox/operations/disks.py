@@ -86,6 +86,11 @@ async def wait_for_loss(cluster: Cluster) -> None:
 
 async def accept_loss(cluster: Cluster, *receipts: Json) -> None:
     """Records what each replica reports before and after the operator's acceptance."""
+    # An audit also reports a corrupt copy, until its replica has rewritten that segment.
+    for replica in cluster.replicas:
+        await cluster.wait_for_status(
+            replica, "repair", lambda status: not status["counters"]["damage_pending_count"]
+        )
     entry_ids = [(receipt["origin"], receipt["sequence"]) for receipt in receipts]
     losses = await record_loss_reports(cluster, entry_ids)
     body = {"ids": [loss["id"] for loss in losses]}
