@@ -3,7 +3,7 @@
 ## The newest memories
 
 A list in the order `newest` put every live slot into a heap. Each chunk now computes its latest date on first use, and the list opens a chunk only when that date and the chunk's first id can precede the next result.
-A sorted column of dates for each chunk was the alternative. It would also help deep pages, which still open all newer chunks, but costs 18 B for each memory.
+A sorted column of dates for each chunk was the alternative. It would also help deep pages, which still open every chunk with memories on [both sides of the cursor](cliffs-at-release.md#what-was-changed), but costs 18 B for each memory.
 
 ## A delete by filter
 
