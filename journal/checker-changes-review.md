@@ -230,5 +230,8 @@ A model that wrote none of these changes compared each with its promise. They ar
 | The tests of the hand-over pass `--unverified`. | As strict | They also require the refusal without it, and the exact list of memories. |
 | The two regression tests of concurrent creations cut the link during a checkpoint. | Slightly weaker | They require different watermarks, but not different horizons, so a run can pass without the case. The simulator's scenarios require it. |
 | Two tests lose their expected-failure marker, and the scenario of the early obsolete snapshot gains one. | Stricter | That scenario asserted the bug as the expected result. |
+| E5's check of the clean time ignores a lost delete without a verified header. | As strict | The limits say that such a delete does not stay in force, and S1 already ignores it. S7 still requires that it had no intact copy. |
+| E1 accepts a range that depends on a version which was given up after a later loss. | As strict | The range was checked when it was written, and only a declared loss can give up that version. |
+| The black-box check accepts a refused export of deletions after the tombstone retention. | As strict as E5, with less coverage | The age includes the duration of the backup and of the export, so it is slightly lenient. A run with a short retention can skip every restore with deletions, and reports no count of that. The run in `scripts/test` with `--operations` has such a retention. |
 
 One run of the black-box check failed S7, because it audited a replica 0.9 s after a loss was declared and 0.4 s before that replica had rewritten its corrupt segment. `accept_loss` now waits for those repairs, within the run's timeout. The reviewing model made that change, and no other has read it.
