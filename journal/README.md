@@ -16,7 +16,9 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [A second reading of the checks that accept more than in 0.4.0](checker-changes-review.md)
 - [Reads that visited every memory of a large assistant](chunk-statistics.md)
 - [Fault tests of tombstone blocks, row sections and the repair worker](churn-fault-tests.md)
+- [What grows in RAM under churn](churn-memory.md)
 - [How the clients find their shard](client-routing.md)
+- [The cliffs, measured on the release's code](cliffs-at-release.md)
 - [Which clock a replica follows](clock-median.md)
 - [Comparing replicas while writes continue](cluster-audit.md)
 - [Coarse codes for large assistants](coarse-codes.md)
@@ -57,6 +59,7 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Forwarding, and reads of several shards](forwarding.md)
 - [A framed protocol beside HTTP](framed-protocol.md)
 - [The full size: 400 million memories](full-size-run.md)
+- [An independent test of the order of generations](generation-order-tests.md)
 - [An independent check of growth under faults](growth-check.md)
 - [Growth under load](growth-under-load.md)
 - [The reads, the conflict search and the memory of a heal or refill](heal-costs.md)

@@ -235,3 +235,10 @@ A model that wrote none of these changes compared each with its promise. They ar
 | The black-box check accepts a refused export of deletions after the tombstone retention. | As strict as E5, with less coverage | The age includes the duration of the backup and of the export, so it is slightly lenient. A run with a short retention can skip every restore with deletions, and reports no count of that. The run in `scripts/test` with `--operations` has such a retention. |
 
 One run of the black-box check failed S7, because it audited a replica 0.9 s after a loss was declared and 0.4 s before that replica had rewritten its corrupt segment. `accept_loss` now waits for those repairs, within the run's timeout. The reviewing model made that change, and no other has read it.
+
+A further reader checked the two changes that this review itself had made more lenient.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| T3's merge check skips a repeat with the generation `SUPERSEDED_ADD`. | As strict | `has_valid_generation` allows that generation only if the model says that the replica held a put or delete of the id. |
+| The black-box `accept_loss` first waits for pending repairs. | As strict | A repair that never ends still fails the run at the wait's timeout, and the audit is unchanged. |

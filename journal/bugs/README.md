@@ -239,6 +239,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A repair waited forever for the members of the sibling shard](repair-waited-for-sibling-shard.md)
 - [A repeated batch had no effect after a repair, and did not say so](repeat-below-own-repair.md)
 - [A repeated add had two dates](repeated-add-had-two-dates.md)
+- [The repeats of an add formed a cycle in the order of versions](repeated-adds-formed-a-cycle.md)
 - [The repeat of a lost erase removed later memories](repeated-erase-removed-later-memories.md)
 - [A repeated delete by filter was acknowledged too early](repeated-filter-delete-skips-durability.md)
 - [A repeated import had two dates under one ETag](repeated-import-had-two-dates.md)
@@ -252,6 +253,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A restore with deletions removed a live memory or returned an erased one](restored-deletions-were-wrong.md)
 - [`restore replica` returned erased content](restored-replica-kept-erased-content.md)
 - [A delayed put of a 0.1.0 client undid a delete](retired-header-was-ignored.md)
+- [The retry of an add across the upgrade undid an update or an erase](retry-across-the-upgrade-undid-an-update.md)
 - [A write that returned after a pause or crash was a second winner of its ETag](returning-write-was-second-winner.md)
 - [A process that was reverted with its RAM reused sequences](reverted-process-reused-sequences.md)
 - [An index backlog blocked the revocation of the key that caused it](revocation-during-index-backlog.md)
