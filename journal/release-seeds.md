@@ -34,3 +34,17 @@ The release needs 50,000 new seeds without a failure on one commit, of which 20,
 **E5 and E1.** The check of the clean time now ignores a delete that the model has given up as lost, as all reads do. A range may depend on a superseder that was given up after the range's entry had been removed, as it already could on one that was declared lost then.
 
 The seeds of W4, P1, E5 and E1 pass on their own commits with these changes.
+
+## Runs
+
+Every seed ran once, at the lowest CPU priority on a busy machine. A run that was stopped for a newer build does not say how many of its seeds had ended.
+
+| Commit | Seeds in each range | First seeds of the finished ranges | Failures | Stopped ranges |
+|---|---:|---|---|---|
+| 9cef42e3, whose Rust code is that of 3dd7ccfd | 2,500 | 8,800,000; 1,008,800,000; 2,016,200,000; 3,000,200,000; 3,008,200,000; 3,016,200,000 | E4: 3000201134, 3000201156, 3000201484, 3000202184, 3008201220, 3008202457, 3016200509 | 2,008,200,000 |
+| ab4733ad | 2,500 | 17,200,000; 1,017,200,000; 3,000,210,000 | T3: 3000210902 | 3,008,210,000 |
+| 7964d3ef | 2,500 | 1,000,800,000; 1,017,202,500 | None | 3,008,215,000 |
+| 24df673c | 2,500 | 1,008,810,000; 3,008,220,000; 3,016,215,000 | W4: 3008221664. C2: 3008221898. P1: 3016216460. | 17,202,500 |
+| 0017d408 | 2,000 to 5,000 | 3,000 each from 1,002,500,000 and 1,010,500,000; 2,000 each from 3,002,500,000 and 3,010,500,000; 5,000 from 3,018,500,000 | M1: 3010500981. E5: 3010501013. E1: 1018504743, in the stopped range. | 10,000 from 1,018,500,000 |
+
+Seeds 1000001540 and 3000500104 failed in the runs for [the overlapping generations](overlapping-generations.md) and their test. Seed 1018504743 has the cause of the latter, and its run passes with that correction.
