@@ -18,6 +18,8 @@ The release needs 50,000 new seeds without a failure on one commit, of which 20,
 | 3010500981 | M1: a drain is not acknowledged | [Product](bugs/proposer-waited-for-removed-member.md) | The proposer of a horizon deferred all its links until removed members had greeted it. |
 | 3010501013 | E5: a disk stores a version below a delete | Checker | That delete had one copy, and was declared lost. An erase hid the version. |
 | 3000500104 | E1: a range is rewritten wrongly | Checker | The range depended on an update that the model had given up together with its lost delete. |
+| 1010602319 | R3: a node is not ready | [Product, open](bugs/lost-removal-blocks-readiness.md) | Every copy of a member's removal was lost, and the survivor restarted. |
+| 2018600648 | S7: a repair drops a memory | [Product, open](bugs/session-dependency-dropped-previous-version.md) | It took a session's dependency for that of a compacted range. |
 
 **M1.** `the_operator_fills_a_child_whose_activation_was_lost` fails with the former operator. No checker has changed for it.
 

@@ -162,6 +162,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A lost addition stayed on one replica](lost-addition-stays-in-members-file.md)
 - [A corrupt `ages` file postponed erasures](lost-ages-postponed-erasure.md)
 - [The loss of both `ages` files shortened the retention](lost-ages-shorten-retention.md)
+- [No replica becomes ready after the loss of a member's removal](lost-removal-blocks-readiness.md)
 - [A lost delete made its data readable, and a lost revocation its key valid](lost-removal-was-undone.md)
 - [A lost write did not return after the loss of its successor](lost-successor-prevented-recovery.md)
 - [A lost put did not return after the loss of a later update](lost-update-prevented-recovery.md)
@@ -264,6 +265,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A shard stayed unready while its activation was in a salvage file](salvaged-activation-hid-shard.md)
 - [A repair waited forever for a removed member](salvaged-removal-after-zeros.md)
 - [A scoped admin was told that its key did not exist](scoped-revocation-got-false-404.md)
+- [A repair drops an intact previous version because of a session's dependency](session-dependency-dropped-previous-version.md)
 - [`Recall-Shard` named the child for an answer of its parent](shard-header-named-the-child.md)
 - [Replicas in one cgroup each assumed all of its memory](shared-cgroup.md)
 - [A starting replica ignored SIGTERM, and needed its parent directory](signal-and-parent-at-start.md)

@@ -2,7 +2,7 @@
 
 use recallstore_model::{ErrorCode, Incarnation, Sequence};
 use recallstore_replica::Worker;
-use recallstore_simulator::{LastCopyFault, Simulation, WriteIndex};
+use recallstore_simulator::{Crash, LastCopyFault, Simulation, WriteIndex};
 
 use crate::compaction::start_without_history;
 use crate::losses::{WIPE_AND_RESTART, get_latest_entry};
@@ -147,4 +147,34 @@ fn a_repair_restores_no_older_version_if_the_previous_one_is_corrupt_and_a_peer_
     cluster.run_for(10 * SECOND);
     cluster.check_recovery();
     assert_eq!(cluster.get_text(0, "drink"), Err(ErrorCode::NotFound));
+}
+
+/// A known issue: the repair takes a session's dependency on the lost entry for that of a compacted
+/// range, which could hide a version in between.
+#[test]
+#[should_panic(expected = "the repair has dropped the previous version")]
+fn a_repair_restores_the_previous_version_although_a_session_depends_on_the_lost_one() {
+    for has_dependency in [false, true] {
+        let mut cluster = Simulation::start_cluster(&[2]);
+        cluster.put_memory(0, "drink", "previous version").unwrap();
+        let session = cluster.create_session();
+        let write = cluster.begin_put_in_session(session, "drink", "current version");
+        cluster.complete_write(write, 0).unwrap();
+        let id = get_latest_entry(&cluster);
+        put_memories(&mut cluster, 0, 30);
+        cluster.crash_process(0, Crash::Kill);
+        cluster.start_process(0);
+        cluster.wait_for_convergence();
+        cluster.run_for(SECOND);
+        let session = if has_dependency { session } else { cluster.create_session() };
+        let write = cluster.begin_put_in_session(session, "seat", "aisle");
+        cluster.complete_write(write, 1).unwrap();
+        cluster.wait_for_convergence();
+        cluster.starve_worker(1, Worker::Repair, 10 * SECOND);
+        cluster.corrupt_all_copies(0, id, CORRUPT_IN_PLACE);
+        cluster.run_for(8 * SECOND);
+        let text = cluster.get_text(0, "drink");
+        assert!(!has_dependency || text.is_ok(), "the repair has dropped the previous version");
+        assert_eq!(text.unwrap(), "previous version");
+    }
 }
