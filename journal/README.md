@@ -112,7 +112,7 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [The read path](read-path.md)
 - [One value for readiness](readiness.md)
 - [Rebuild and restart](rebuild-and-restart.md)
-- [The first release checks of 0.5.0](release-checks.md)
+- [The release checks of 0.5.0](release-checks.md)
 - [The large runs of release 0.5.0](release-runs.md)
 - [The seeds of release 0.5.0](release-seeds.md)
 - [A repair that does not wait for compaction](repair-worker.md)

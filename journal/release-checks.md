@@ -1,6 +1,6 @@
-# The first release checks of 0.5.0
+# The release checks of 0.5.0
 
-They ran on `80e76c8a` and shortly after, without LTO, on one machine with a load average of 110 to 220. The checking model had written none of the product.
+There were two rounds, of which [the last](#the-last-round) is the result for the release. The first ran on `80e76c8a` and shortly after, without LTO, on one machine with a load average of 110 to 220. The checking model had written none of the product.
 
 ## What ran
 
@@ -41,3 +41,54 @@ All checks ran again on `91a64ab9`, except the refill. Only the black-box check 
 5. **One replica of four kept a dropped id in a file for 120 s,** once. Its files were not saved, and 140 further drops did not repeat it.
    The suspect is a purge that skips the index because a merge has covered its end before the pass dropped the delete. The row then goes, and without a tombstone no early purge follows.
 6. **The cold searches took up to 125 MiB of anonymous memory with a budget of 64 MiB,** with twelve at a time and `k` up to 1,000. The pools for requests allow that.
+
+## The last round
+
+Another model that had written none of the product added a history check with its own oracle, and tests of the latest changes. **All checks then ran together on `783ba22c`, and passed.** The build had no LTO, and the load average was 45 to 80.
+
+| Check on `783ba22c` | Size | Result |
+|---|---|---|
+| The history check | 34,000 writes and 19,600 checked reads | No violation |
+| The upgrade from 0.4.0, and a growth | 6,600 calls of the old client and CLI, and 2,800 checked reads | No violation. One call ended as unavailable. |
+| Directories and backups of the formats 1 to 4 | One random history each | All answers were equal. |
+| Unusual requests against 0.4.0, old disks during a growth, revocations, cold searches, and the Rust client during a kill and a pause | As in the first round | No violation |
+| The black-box check with keys, operations and dropped tombstones | Each fault once, without loop devices | Passed |
+| A hand-over against a plain partition | 504 combinations | It refused without `--unverified`. With `create`, only the twelve undecidable deletes differ. |
+| Lost writes of concurrent sessions, backups during splits, the backlog of garbage, mem0's copy and bursts | Short forms of the tests below | No violation |
+| Newest-first pages and the list of assistants against a model | 72,000 memories with equal dates, deletes and expiry | Equal |
+| A heal from busy sources | 1.1 GB, and 286 MB over 15 MB/s with stalls | 37 s and 22 s |
+| A refill of 381 MB at 20, 1,000 and 8,000 searches a second | One run each | 1.1, 1.2 and 12.3 s. Release 0.4.0, which does not pace, took 0.9 to 1.3 s. |
+
+### The history check
+
+Three sessions of the Rust client had 24 concurrent writers each. They sent batches of puts, updates and deletes, some with an expiry within 6 s, and erases. Other readers sent the sessions' exported tokens, or none, to random replicas over HTTP.
+Meanwhile 4 replicas on loop devices grew to 16 in four shards, with a tombstone retention of 8 s. The faults were kills, pauses, partitions, slow links, power losses, purges, rebuilds, flipped bits, and wiped, old, full and blocked disks.
+
+Each id of an answer must show the last write that the token or the watermark covers, or a later one, and no batch may be partly visible. That checks W1 to W3, S1, S3, E1, X1, X2 and P1.
+The end of a run checks W1, R2, R3, C4 and E2, the last by searching every file. Each cut-off region must take writes (W4), no `vector_id` may change (S5), and no current disk may become obsolete (E5).
+
+**Twelve runs on several commits had 422,000 writes, 219,000 checked reads and no violation.** In five of them, further partitions overlapped the other faults. Each run caught all 60 wrong answers that it planted in its record.
+An assistant has one writer, except for concurrent patches of shared memories. So conflicts, ETags, imports, wrong clocks, API keys and removals of members rest on the other checks.
+
+### The latest changes
+
+| Change | Test | Result |
+|---|---|---|
+| [A concurrent session's token](concurrent-session-token.md) | Every copy of one write of a burst was corrupted in each of 3 to 10 shards, also before or after a split. Rust, curl, Python and TypeScript continued the token. | All 1,094 reports came exactly once. Without the ranges, reports were missing. A constructed token showed finding 1. |
+| Its ranges | Malformed and extreme ones, and lists of up to 79,000 | Each was accepted or refused with 400, in at most about 1 s. |
+| Its changed test `each_of_seven_concurrent_writes_stays_in_the_token` | A second reading, and a client that keeps no range | It is as strict as before, and fails for that client. |
+| Backups during a split | A stopped or cut-off member held the phases `proposed` and `activated`. Each backup was restored, many also with later exports. | Five runs gave exactly the acknowledged state. The phase `detached` was too short to meet. |
+| A hand-over after two splits | One disk from before both gave its writes to four shards. | Exact in five runs |
+| [Paced shipping](paced-shipping.md) | Heals of 286 or 858 MB from sources on one busy core, over 8 to 100 MB/s, with stalls or resets | 22 to 49 s. The kernel had no `netem`, so no packet was dropped. |
+| A link on a blocked loop | Five bursts of 400 costly searches on a replica with one loop | No link closed, and the peer's slowest write took 70 ms. Only 8 of those searches ended within their 10 s. |
+| [The hedge rule](small-clients.md) | Sequential reads during a pause | The first took 110 ms and the next 23. Once, just after the bursts, the first took 755 ms. |
+| mem0's bulk copy | 12,000 unusual records, three shards, kills and pauses | After one repeat, lists, searches and payloads equaled Qdrant's. |
+| [The backlog of garbage](compaction-backlog.md) | Overwrites of 300 to 600 MiB on 16 MiB of live data, during partitions, slow links, heals, backups, refills, repairs, losses, purges, rebuilds and a delayed split | No write was refused. |
+| The same, with a starved compaction thread | Also with only deletes, during a split's cleanup, and on disks of 200 MiB | Writes got `index_backlog`, or `disk_full` on the small disks, and resumed unaided. A replay alone refused none. Past 1.25, 5 of 174 deletes got 504. |
+
+### What the last round found
+
+1. **[The TypeScript client dropped the ranges of a long token,](bugs/typescript-dropped-token-ranges.md)** and so missed `session_write_lost`. It is fixed, and a narrower case is suspected.
+2. **[A refused export of deletions left its backup open.](bugs/refused-export-left-backup-open.md)** It is fixed.
+3. **A burst's token is bounded, but has more than one signed part for each origin.** A part stays while only it names an assistant or a recent embedding. Ten shards gave up to 42 kB, which the bundled clients continue and one header cannot hold.
+4. **By reading, a paced stream's deadline starts again after a reconnect, or after 1 s without a read.** With a reset every 4 to 8 s, 858 MB took 49 s instead of at most 40. A larger backlog on such a link could exceed 60 s, which was not tried.
