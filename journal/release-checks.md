@@ -79,7 +79,7 @@ An assistant has one writer, except for concurrent patches of shared memories. S
 | Its changed test `each_of_seven_concurrent_writes_stays_in_the_token` | A second reading, and a client that keeps no range | It is as strict as before, and fails for that client. |
 | Backups during a split | A stopped or cut-off member held the phases `proposed` and `activated`. Each backup was restored, many also with later exports. | Five runs gave exactly the acknowledged state. The phase `detached` was too short to meet. |
 | A hand-over after two splits | One disk from before both gave its writes to four shards. | Exact in five runs |
-| [Paced shipping](paced-shipping.md) | Heals of 286 or 858 MB from sources on one busy core, over 8 to 100 MB/s, with stalls or resets | 22 to 49 s. The kernel had no `netem`, so no packet was dropped. |
+| [Paced shipping](paced-shipping.md) | Heals of 286 MB to 1.5 GB from sources on one busy core, over 8 to 100 MB/s, with stalls or resets | 22 to 58 s. The kernel had no `netem`, so no packet was dropped. |
 | A link on a blocked loop | Five bursts of 400 costly searches on a replica with one loop | No link closed, and the peer's slowest write took 70 ms. Only 8 of those searches ended within their 10 s. |
 | [The hedge rule](small-clients.md) | Sequential reads during a pause | The first took 110 ms and the next 23. Once, just after the bursts, the first took 755 ms. |
 | mem0's bulk copy | 12,000 unusual records, three shards, kills and pauses | After one repeat, lists, searches and payloads equaled Qdrant's. |
@@ -91,4 +91,4 @@ An assistant has one writer, except for concurrent patches of shared memories. S
 1. **[The TypeScript client dropped the ranges of a long token,](bugs/typescript-dropped-token-ranges.md)** and so missed `session_write_lost`. It is fixed, and a narrower case is suspected.
 2. **[A refused export of deletions left its backup open.](bugs/refused-export-left-backup-open.md)** It is fixed.
 3. **A burst's token is bounded, but has more than one signed part for each origin.** A part stays while only it names an assistant or a recent embedding. Ten shards gave up to 42 kB, which the bundled clients continue and one header cannot hold.
-4. **By reading, a paced stream's deadline starts again after a reconnect, or after 1 s without a read.** With a reset every 4 to 8 s, 858 MB took 49 s instead of at most 40. A larger backlog on such a link could exceed 60 s, which was not tried.
+4. **By reading, a paced stream's deadline starts again after a reconnect, or after 1 s without a read.** With a reset every 4 to 8 s, 858 MB took 49 s and 1.5 GB took 58 s, instead of about 40. A larger backlog would probably exceed 60 s while the resets last.
