@@ -53,5 +53,34 @@ The script merges with `--sparse`. Otherwise code that the training did not run 
 
 The measurement allowed the script 24 minutes, on the wrong guess that it needs 20 and that the second build is no slower than the first. Whether that build was about to finish is unknown.
 
-So **the script has not yet produced an executable, and the gain has no quiet measurement.** The only evidence remains the six pairs above, which saved 13 to 22% on an overloaded machine.
-It is also unknown whether untrained work, such as keyword searches, large scans and rebuilds, gets slower. [The plain build's figures](main-job-after-profiles.md) and their commands are ready for that comparison; build the executable first, without a timeout.
+## Thin LTO shortens the last step
+
+The last step was only slow. Fat LTO optimizes the whole program again on one thread, and a sample of that thread showed LLVM's ordinary passes, of which no function had 4%. Thin LTO runs them on all cores.
+
+| The script on 9cef42e3, both at the same time, at a load average of 65 to 290 | Fat LTO | Thin LTO |
+|---|---:|---:|
+| The instrumented build, minutes | 14.4 | 8.9 |
+| The build with the profile | 33.3 | 9.4 |
+| Its executable on an idle machine: µs per operation of three replicas at 10,000 a second, in simultaneous pairs | 134.0; 129.6; 114.1 | 133.1; 129.6; 114.7 |
+
+The fat build ended 30 minutes later, so it met more of that load. The executables are equally fast, so the script now sets thin LTO.
+On an idle machine with 32 cores, beside two other builds, the whole script took 14.5 minutes: 2.4 for the generator, 4.4 for the instrumented build, 1 for the training and 6.7 for the last build. A plain build took 8.8 there.
+
+## The gain on an idle machine
+
+Each cell is the change of CPU time against a plain build, in three rounds on an AMD EPYC Zen 3. The first column ran one build after the other on 33fa0334.
+The second is [the release's timing](release-timing.md), whose profile came from an earlier commit; its last four rows ran both builds at the same time.
+
+| Work | A fresh profile | An older profile |
+|---|---|---|
+| The main job, three replicas on ten cores, at four rates from 30,000 to 60,000 | -5 to -22%, median -14% | |
+| The main job, at six sizes and rates | | +1 to -13%, median -6% |
+| The same over HTTP/2 | | +4 to -17%, median -11% |
+| One search of 100 memories | -16; -13; -13% | |
+| Untrained: a scan of 300,000 | -11; +1; -1% | +16; +26; +1% |
+| Untrained: a keyword search of 30,000 | +11; +24; -6% | -1; +22; -1% |
+| Untrained: a hybrid search of 30,000 | +36; +22; -15% | +3; +4; +3% |
+| Untrained: a rebuild | +33; +20; -13% | -3; +2; -8% |
+
+**The main job saves about a tenth, and not the 13 to 22% of the overloaded machine.** Untrained work gains nothing. It may lose: the three simultaneous hybrid pairs agree on 3%, and the other rows are too noisy to exclude a loss of a fifth.
+Both builds gave the same scores in every keyword and hybrid search.
