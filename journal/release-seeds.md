@@ -1,6 +1,7 @@
 # The seeds of release 0.5.0
 
 The release needs 50,000 new seeds without a failure on one commit, of which 20,000 have splits and 20,000 drop tombstones. [Four of 40,000](split-and-horizon-seeds.md#40000-seeds-on-one-commit) had failed without a known cause.
+Those are fixed, but **the goal is missed: three of the last 50,000 seeds failed,** each for a known issue that has a test.
 
 ## Causes
 
@@ -20,6 +21,7 @@ The release needs 50,000 new seeds without a failure on one commit, of which 20,
 | 3000500104 | E1: a range is rewritten wrongly | Checker | The range depended on an update that the model had given up together with its lost delete. |
 | 1010602319 | R3: a node is not ready | [Product, open](bugs/lost-removal-blocks-readiness.md) | Every copy of a member's removal was lost, and the survivor restarted. |
 | 2018600648 | S7: a repair drops a memory | [Product, open](bugs/session-dependency-dropped-previous-version.md) | It took a session's dependency for that of a compacted range. |
+| 2010602440 | S6: a node counts corruption without a fault | Product, a known issue | It started on a full disk after a failed sync had torn a write, and salvaged the whole segment. Only the counter was wrong when the run stopped. |
 
 **M1.** `the_operator_fills_a_child_whose_activation_was_lost` fails with the former operator. No checker has changed for it.
 
@@ -50,3 +52,24 @@ Every seed ran once, at the lowest CPU priority on a busy machine. A run that wa
 | 0017d408 | 2,000 to 5,000 | 3,000 each from 1,002,500,000 and 1,010,500,000; 2,000 each from 3,002,500,000 and 3,010,500,000; 5,000 from 3,018,500,000 | M1: 3010500981. E5: 3010501013. E1: 1018504743, in the stopped range. | 10,000 from 1,018,500,000 |
 
 Seeds 1000001540 and 3000500104 failed in the runs for [the overlapping generations](overlapping-generations.md) and their test. Seed 1018504743 has the cause of the latter, and its run passes with that correction.
+
+## The last run
+
+50,000 new seeds ran on 604538aa, in 26 minutes on 16 threads. Of the 21,000 with splits one failed, and so did one of the 25,000 that drop tombstones. No failure was a revived memory, another shard's data or an acknowledged write that was lost without a report.
+
+| First seed | Seeds | Members change | Splits | Tombstones | Expiry | Failures |
+|---:|---:|---|---|---|---|---|
+| 2,600,000 | 7,000 | | | | | |
+| 10,600,000 | 6,000 | Yes | | | | |
+| 18,600,000 | 4,000 | Half | Yes | | | |
+| 1,002,600,000 | 3,000 | | | Yes | | |
+| 1,010,600,000 | 3,000 | Yes | | Yes | | R3: 1010602319 |
+| 1,018,600,000 | 10,000 | Half | Yes | Yes | | |
+| 2,002,600,000 | 3,000 | | | | Yes | |
+| 2,010,600,000 | 3,000 | Yes | | | Yes | S6: 2010602440 |
+| 2,018,600,000 | 2,000 | Half | Yes | | Yes | S7: 2018600648 |
+| 3,002,600,000 | 2,000 | | | Yes | Yes | |
+| 3,010,600,000 | 2,000 | Yes | | Yes | Yes | |
+| 3,018,600,000 | 5,000 | Half | Yes | Yes | Yes | |
+
+No checker was changed for these three. Each further 10,000 to 20,000 seeds have found a new cause, so the search is not exhausted.
