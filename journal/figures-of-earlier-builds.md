@@ -454,3 +454,19 @@ a catch-up of up to 256 times `tail_bytes`. Until then, cold searches need more 
 | Refill of a wiped replica | 400 million entries | 30 minutes | 4 Gbit/s; 1 GB/s of writes |
 | Rebuild of the index, while serving | 400 million entries | 20 minutes | 1.8 GB/s of reads and writes together |
 | Restart after a crash | Up to four tails, and the maps and directories | 30 s | 0.7 GB/s of reads |
+
+## Details that the manual had until release 0.5.0
+
+On twelve machines, an operation costs 10% more CPU if the clients do not [route directly](../docs/sharding.md), and 26% more with 1,000 client connections to each replica. HTTP/2 with JSON costs about 15% more than the framed protocol.
+
+These were the exact bounds on the RAM of connections and requests:
+
+| Part | At most | With 1 GiB of RAM |
+|---|---|---|
+| Connections, and as much for their streams | 64 MiB plus 1/4 of the budget | 180 MiB each |
+| Large HTTP/2 windows | 16 MiB plus 1/16 of the budget | 45 MiB |
+| Requests | 5/16 of the budget, but at least 80 MiB | 145 MiB |
+| Oversized requests | Two, beyond the budget | |
+
+A search with `k` 1,000 takes about 4 MiB with usual memories, and 130 MiB if each has 64 KiB of text.
+It gets `invalid_request` if it needs more than 48 MiB and more than half of the RAM beyond the budget, which is 280 MiB with 1 GiB of RAM.

@@ -33,4 +33,4 @@ python3 -m tools.peak local --memories 30000 --tuning worker_threads=2 memory_bu
 | Hedged calls around the pause, % | 7.6; 6.0; 5.9 | 3.5; 3.6; 3.0 |
 | Search p99 around the pause, ms | 136; 60; 60 | 71; 55; 63 |
 
-The latencies are mostly the machine's noise. The data fit in RAM, so these runs cannot show the reads that the hedges cause. The Python client still takes one late attempt for a stall.
+The latencies are mostly the machine's noise. The data fit in RAM, so these runs cannot show the reads that the hedges cause. [A comparison on separate machines](release-runs.md#many-small-clients-both-runs-collapsed) failed with both clients. The Python client still takes one late attempt for a stall.
