@@ -20,7 +20,7 @@ Each replica had an 8-core AMD EPYC machine with AVX-512 VNNI and 1,317 MiB. The
 "The five parts" are the machines' time in %: computing, network and other processes, disk, steal, and idle.
 
 The hosts were noisier than last time. In a probe of 144 machines, the median one lost 10% and the worst 60%. So the plan of running everything side by side was dropped: the 90 quietest ran the ten shards, and the 54 that were quietest in that run then ran the others at the same time. All of it took 495 core-hours.
-**The probe predicted little.** The 60 replicas had lost about 4% in it, and lost 9% in the run, in bursts of up to 67% that moved between machines.
+**The probe predicted little.** The median of those 90 had lost 4% in it, and the replicas lost 9% in the run, in bursts of up to 67% that moved between machines.
 
 ## Ten times the rate
 
@@ -61,7 +61,7 @@ python3 -m tools.peak init --shards 10 --memories 20000000 --memory-limit-mb 131
   Without that generator, the earlier run had 155 / 369 ms and 0.08%, which is better than this one, with half the steal.
 - **A shard at 85,000 a second still cannot lose a region.** The survivors took 4.0 cores each beside 1.7 for their network, their request threads waited 3.4 cores' worth, and the reads per search doubled. They completed 88% of the load, against 85% before.
 - **The deadline for backlogs shortened that overload.** Half of the killed region had caught up after 19 s instead of 54, and the fault failed or delayed 7.0% instead of 13%.
-- **The bound on garbage took effect,** on three replicas whose backlog passed 0.7. One of them reached 1, and refused 20 attempts a second on average during the partition. It was also the last one of the replay, which took 52 s instead of 41, of the allowed 60. The fullest disk had 2.4 of 25.7 GB left.
+- **The bound on garbage took effect,** on three replicas whose backlog passed 0.7. One of them reached 1, and refused 20 attempts a second on average during the partition. It was also the last one of the replay, which took 52 s instead of 41, of the allowed 60. Just after the heal, the fullest disk had 2.4 of 25.7 GB left.
 
 ## Growth
 
@@ -143,7 +143,7 @@ Twelve other machines and nine generators ran the profile-guided build, and then
 | 85,000 again, after 15 s; 15 | 230 | 50 / 142 | 0 | 22 | 213 | 42 / 81 | 0 | 32 |
 
 - **The profile saves 9% at the peak,** nearly all in the request threads, and -3 to 8% at the other rates. That is less than the 13 to 22% that we expected from one machine. Steal was 5 to 10% in both runs.
-- **The highest rate within all limits was 85,000 a second, and only with the plain build.** It held the search limit and the 99.99% up to 170,000. Below saturation, the callers' search p99 was two to three times the network's own, whichever build ran.
+- **The highest rate within all limits was 85,000 a second, and only with the plain build.** It held the search limit and the 99.99% up to 170,000. Below saturation, the callers' search p99 was 1.6 to 3.1 times the network's own, whichever build ran.
 - **Both builds saturate near 255,000 a second, for lack of CPU.** Of 300,000 they completed 253,000 and 267,000, while their machines were 13 and 14% idle and their request threads waited 3.7 cores' worth. Both recovered unaided.
 
 ## Many small clients: both runs collapsed
