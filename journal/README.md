@@ -115,6 +115,7 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [The release checks of 0.5.0](release-checks.md)
 - [The large runs of release 0.5.0](release-runs.md)
 - [The seeds of release 0.5.0](release-seeds.md)
+- [The timing of release 0.5.0, and what stands in the way of each target](release-timing.md)
 - [A repair that does not wait for compaction](repair-worker.md)
 - [Pull streams per origin, with one relay per region](replication-protocol.md)
 - [Dividing the replicator into components](replicator-components.md)

@@ -242,3 +242,4 @@ A further reader checked the two changes that this review itself had made more l
 |---|---|---|
 | T3's merge check skips a repeat with the generation `SUPERSEDED_ADD`. | As strict | `has_valid_generation` allows that generation only if the model says that the replica held a put or delete of the id. |
 | The black-box `accept_loss` first waits for pending repairs. | As strict | A repair that never ends still fails the run at the wait's timeout, and the audit is unchanged. |
+| `a_stall_causes_hedges_and_only_a_long_silence_causes_avoidance` records two attempts. | Follows the new rule | Its expected times are unchanged, and a new test requires the later hedge of one attempt. |

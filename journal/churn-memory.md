@@ -45,4 +45,20 @@ Two further runs at a load average of 170 failed nearly every operation, had suc
 - **The disk exceeded 10% in the overloaded runs.** C and D had half of their tombstones in the third period, because the write rate was halved then. In A and B, adds with an unknown outcome probably raised the number of live memories, which was not counted.
 - The uncounted parts take 24 to 30% of this small limit. Nothing was changed for them, so the 14% of 1,317 MiB under overload stand.
 
-A run on a quiet machine with the final build is still missing.
+## The release on a quiet machine
+
+The command above ran twice at the same time, with the plain release build of 783ba22c. The [comparison with the peers](peers.md#release-050) shared the disk during periods 2 to 6, and the load average was about 8.
+No write failed or took over 1 s, and all 18,955 verified answers were right. Each period is one turnover.
+
+| Period | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 3 to 10 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Highest anonymous MiB, first run | 120 | 128 | 130 | 136 | 141 | 152 | 143 | 142 | 148 | 144 | 141 | **+11%** |
+| Second run | 133 | 146 | 157 | 165 | 163 | 175 | 161 | 164 | 163 | 165 | 165 | +5% |
+| The cache's part, first run | 76 | 81 | 86 | 90 | 90 | 91 | 93 | 93 | 94 | 94 | 95 | +9% |
+| Second run | 98 | 102 | 109 | 101 | 113 | 110 | 111 | 112 | 114 | 114 | 113 | +5% |
+| Mean GB of disk, first run | 0.53 | 0.60 | 0.60 | 0.61 | 0.60 | 0.62 | 0.64 | 0.60 | 0.60 | 0.60 | 0.60 | 0 |
+| Second run | 0.52 | 0.60 | 0.60 | 0.61 | 0.61 | 0.61 | 0.62 | 0.61 | 0.60 | 0.60 | 0.61 | 0 |
+| Cores, first run | 0.78 | 0.83 | 0.73 | 0.83 | 0.80 | 0.81 | 0.76 | 0.72 | 0.62 | 0.61 | 0.66 | -16% |
+| Second run | 0.80 | 0.83 | 0.73 | 0.90 | 0.78 | 0.82 | 0.81 | 0.76 | 0.67 | 0.66 | 0.68 | -10% |
+
+One run misses the 10% for RAM by a point. Of its 14 MiB, 8 are the cache, which was still filling, and both runs are flat from period 5 on. The CPU fell because the other load had ended.

@@ -188,3 +188,22 @@ At 85,000, after four earlier rates had doubled the data, recallstore completed 
 
 Not tried: sharding (it changes how many nodes hold each memory), huge pages, builds for the native CPU, Redis's `BIN` quantization, and
 partial HNSW indexes for PostgreSQL's largest assistants.
+
+## Release 0.5.0
+
+The plain build of 783ba22c, Redis 8.8 and PostgreSQL 18 with pgvector 0.8 ran in turn on an idle 32-core virtual machine, with the settings above, three nodes and 200,000 memories. recallstore used the framed protocol. No verified answer was wrong, and Redis's recall was 0.995 to 0.996.
+
+```sh
+scripts/compare-peers --benchmarks run --replicas-per-region 1 --rates 3000,10000 --seconds 5 --warmup-seconds 2 --seed 74
+```
+
+| µs of CPU per operation, seeds 74 to 76 | 3,000 a second | 10,000 | Write p99 at 10,000, ms |
+|---|---|---|---|
+| recallstore | 294; 377; 408 | 173; 163; 180 | 22; 22; 23 |
+| Redis | 204; 264; 235 | 186; 170; 150 | 24; 22; 21 |
+| PostgreSQL | 316; 413; 391 | 293; 362; 342 | 36; 34; 38 |
+
+So recallstore equals Redis at 10,000 a second, and takes 1.6 times its CPU at 3,000.
+Three earlier rounds shared the machine and its disk with two runs of churn. They gave 187 to 201 µs at 10,000 for recallstore, 162 to 164 for Redis and 338 to 386 for PostgreSQL.
+
+This machine was slower than that of [the release's timing](release-timing.md), so the figures cannot be mixed. In two alternating pairs at 10,000 a second just afterwards, release 0.4.0 took 256 and 296 µs here, and this build 205 and 179.
