@@ -73,3 +73,21 @@ Seeds 1000001540 and 3000500104 failed in the runs for [the overlapping generati
 | 3,018,600,000 | 5,000 | Half | Yes | Yes | Yes | |
 
 No checker was changed for these three. Each further 10,000 to 20,000 seeds have found a new cause, so the search is not exhausted.
+
+## A further 50,000 on the release's code
+
+These ran once on 203fad0c, which also has two later changes of lists. Four failed, and they have no tests of their own.
+
+| First seed | Seeds | Failures |
+|---:|---:|---|
+| 2,900,000 | 10,000 | C5: 2901110. S6: 2903755. |
+| 10,900,000 | 5,000 | |
+| 18,900,000 | 5,000 | E1: 18902201 |
+| 1,010,900,000 | 5,000 | |
+| 1,018,900,000 | 15,000 | |
+| 2,010,900,000 | 5,000 | |
+| 3,018,900,000 | 5,000 | R3: 3018904563 |
+
+- **2901110 and 2903755** have the symptoms of known issues: a trace that alone reports a loss to an erase, and false corruption on a full disk. Their causes were not confirmed.
+- **3018904563:** The converged replicas all refuse a search with `embedding_mismatch`, but one message counts 2 searchable memories and another 4. The count probably includes expired memories, which was not checked.
+- **18902201** is not diagnosed. In a seed with splits and lost entries, the final compaction wrote a compacted range that the checker does not accept. The fault can be in the range's dependencies or in the checker.
